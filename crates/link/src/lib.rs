@@ -38,8 +38,6 @@ mod peer;
 mod plateau;
 mod rate;
 mod timing;
-#[macro_export]
-macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::OnceLock<f64> = std::sync::OnceLock::new(); *V.get_or_init(|| std::env::var($n).ok().map_or($d, |v| v.parse().unwrap())) }} }
 
 pub use links::{DEFAULT_UPLINK_MBIT, INBOUND, Links, OUTBOUND};
 pub use pacer::Pacer;

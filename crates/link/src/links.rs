@@ -75,9 +75,6 @@ pub struct Links {
     /// When the downlink estimate expires, unless another chunk arrives.
     downlink_expires_at: Timestamp,
     was_downloading: bool,
-    pub is_starved: bool,
-    pub late_share: f64,
-    pub late_at: u64,
 }
 
 impl Default for Links {
@@ -105,7 +102,6 @@ impl Links {
             queue_started_at: 0,
             downlink_expires_at: 0,
             was_downloading: false,
- is_starved: false, late_share: 0.0, late_at: 0,
         }
     }
 
@@ -333,7 +329,6 @@ impl Links {
     /// Adjusts both rates, once in each period.
     pub fn adjust_rates(&mut self, now: Timestamp, is_downloading: bool, timing: &Timing) {
         self.measure_inbound_queue(now, timing);
-        if crate::knob!("FLOOR",1.0)>0.0 { self.restore_rates(); }
         if now < self.next_adjustment_at {
             return;
         }
@@ -419,14 +414,12 @@ impl Links {
             can_lower_uplink,
             votes.iter().filter_map(|[_, outbound]| outbound.map(|it| it && is_uploading)),
         );
-        if crate::knob!("FLOOR",1.0)>0.0 { self.restore_rates(); }
-        if self.is_starved && crate::knob!("WIN",0.0)>0.0 { self.window_factor = crate::knob!("WIN",0.0); }
         // A push would wait so long in a very slow link that the chunk is requested elsewhere meanwhile.
         let declines_pushes =
             self.downlink.get_bytes_per_us() < self.configured_bytes_per_us * PUSH_RATE_SHARE_MIN;
         self.links.values_mut().for_each(|link| link.set_declines_pushes(declines_pushes));
         // Hardly any link is faster outbound, and a full uplink would hold up the requests.
-        if crate::knob!("FLOOR",1.0)==0.0 && is_slow && (is_downloading || !is_uploading) {
+        if is_slow && (is_downloading || !is_uploading) {
             self.uplink.limit_rate(self.downlink.get_bytes_per_us() * 1.25);
         }
     }

@@ -75,8 +75,6 @@ pub struct Link {
     identity: PublicKey,
     policy: LinkPolicy,
     extensions: Extensions,
-    pub is_starved: bool,
-    pub own_starved: bool,
     is_blocked: bool,
     unblocked_at: Timestamp,
     is_in_good_standing: bool,
@@ -128,8 +126,7 @@ impl Link {
             identity,
             policy: LinkPolicy::default(),
             extensions: Extensions::default(),
-            is_starved: false,
- own_starved: false,            is_blocked: false,
+            is_blocked: false,
             unblocked_at: 0,
             is_in_good_standing: true,
             delay: DelayMeter::default(),
@@ -287,7 +284,7 @@ impl Link {
         }
         let delay_us = self.delay.take_delay_us();
         let push_limit =
-            if self.declines_pushes || (self.own_starved && crate::knob!("NOCREDIT",0.0)>0.0) { self.received_push_count } else { self.received_push_limit };
+            if self.declines_pushes { self.received_push_count } else { self.received_push_limit };
         LinkReport { sent_at_us: now as u32, delay_us, push_limit }
     }
 

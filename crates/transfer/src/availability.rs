@@ -310,9 +310,6 @@ impl Availability {
             {
                 return false;
             }
-            if links.is_starved && witness_link::knob!("HIDE",0.0)>0.0 && !exchange.is_origin && !exchange.is_offer_pending && self.held_count < self.chunk_count {
-                return false;
-            }
             let has_news = |word_index| {
                 let needless_bits =
                     if exchange.is_origin { 0 } else { exchange.offered.get_word(word_index) };
@@ -338,7 +335,6 @@ impl Availability {
             _ if policy.is_fallback || !policy.is_neighbor => timing.offer_us * 3,
             _ => timing.offer_us,
         };
-        let base_us = if link.is_starved { base_us + (base_us as f64 * witness_link::knob!("RARE",0.0)) as u64 } else { base_us };
         base_us + (links.get_loop_delay_us() as f64 * 2.0) as u64
     }
 

@@ -318,7 +318,7 @@ impl Scatter {
                 let is_delaying = distance_us > 0.0 && !self.unsent.is_empty();
                 let turn_at = if is_delaying { now.max(*turn_at) } else { *turn_at };
                 turns.push((
-                    turn_at as f64 + DELAY_WEIGHT * excess_us + distance_us + startup_us + if link.is_starved { witness_link::knob!("NOSCAT",0.0) * 1.5e6 } else { 0.0 },
+                    turn_at as f64 + DELAY_WEIGHT * excess_us + distance_us + startup_us,
                     peer,
                 ));
             }

@@ -535,7 +535,6 @@ impl Scheduler {
         for (peer, exchange) in availability.list_exchanges() {
             let (link, server) = (&links[peer], &self.servers[peer]);
             if !link.has_allowance()
-                || (links.is_starved && link.get_policy().is_fallback && witness_link::knob!("NEAR",0.0)>0.0 && availability.list_exchanges().any(|(p,e)| !links[p].get_policy().is_fallback && e.get_offered_count() + 30 > exchange.get_offered_count() && e.get_offered_count() > chunk_count - availability.get_missing_count() + 60))
                 || (is_live && link.exchanges_forecasts())
                 || self.is_overdue(peer)
                 || server.abandoned.iter().any(|request| request.id == id)
@@ -610,8 +609,7 @@ impl Scheduler {
         let factor_max =
             f64::from(download.availability.get_missing_count()) / MISSING_CHUNKS_PER_FACTOR;
         let window_factor = links.get_window_factor().min(factor_max).max(1.0);
-        let window_factor = if links.is_starved && witness_link::knob!("TAIL",0.0)>0.0 { links.get_window_factor() } else { window_factor };
-        let batch_len = if links.is_starved && witness_link::knob!("BATCH",0.0)>0.0 { witness_link::knob!("BATCH",0.0) as usize } else { window_factor as usize };
+        let batch_len = window_factor as usize;
         let room_min = REFILL_SHARE * (1.0 - 1.0 / window_factor);
         if self.get_room(download.is_live) <= if download.is_live { room_min } else { 0.0 } {
             self.has_deferred_requests |= download.is_live;

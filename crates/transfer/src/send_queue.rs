@@ -260,7 +260,6 @@ impl SendQueue {
                 && !exchange.is_excluded()
                 && !exchange.is_origin()
                 && link.is_in_good_standing()
-                && !(link.is_starved && witness_link::knob!("NOPUSH",0.0)>0.0)
                 && link.has_forwarding_credit();
             if let Some(group) = link.get_policy().push_group.filter(|_| can_take) {
                 let silent_us = now - link.get_heard_time();

@@ -155,10 +155,9 @@ impl Transfer {
         peer: PeerKey,
         outbox: &mut Outbox<S>,
     ) -> Progress {
-        let hide = outbox.links.is_starved && witness_link::knob!("HIDE",0.0)>1.0 && !self.is_complete() && !self.availability.find_exchange(peer).is_some_and(|it| it.is_origin());
         let link = &mut outbox.links[peer];
         let is_origin = self.is_origin_for(peer, link);
-        let chunks = self.availability.take_offer(now, peer, self.servable.is_some() && !hide, is_origin);
+        let chunks = self.availability.take_offer(now, peer, self.servable.is_some(), is_origin);
         Progress { link: link.build_report(now), id: self.id, chunks, is_origin }
     }
 
@@ -347,7 +346,7 @@ impl Transfer {
         outbox: &mut Outbox<S>,
     ) -> bool {
         let link = &outbox.links[peer];
-        let wait_us = if link.is_starved && witness_link::knob!("WAIT",0.0)>0.0 { (witness_link::knob!("WAIT",0.0)*1000.0) as u64 } else if link.get_policy().is_fallback {
+        let wait_us = if link.get_policy().is_fallback {
             (outbox.timing.queue_us as f64 * FALLBACK_WAIT_QUEUES).min(link.get_rtt_us() as f64)
                 as u64
         } else {
@@ -418,9 +417,8 @@ impl Transfer {
         self.receive_progress(now, peer, &request.progress, outbox);
         let is_excluded = self.availability.find_exchange(peer).is_some_and(|it| it.is_excluded());
         let can_park = outbox.links[peer].exchanges_forecasts() || self.is_single_chunk();
-        let refuse = outbox.links.is_starved && witness_link::knob!("REJECT",0.0)>0.0 && !self.is_complete();
         let is_accepted = |index: &u32| {
-            !refuse &&            (self.availability.is_held(*index)
+            (self.availability.is_held(*index)
                 || (can_park && *index < self.availability.get_chunk_count()))
                 && !is_excluded
                 && self.queue.add_request(peer, *index, request.is_live)

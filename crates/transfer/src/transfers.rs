@@ -197,7 +197,6 @@ impl<S: ChunkScheme> Transfers<S> {
                 )
                 .inspect_err(|_| self.admission.missed.exclude_identity(&id, identity));
             }
-            Message::Starved(is_starved) => self.outbox.links[peer].is_starved = is_starved,
             Message::PaddingRequest(len) => {
                 self.outbox.links[peer].receive_padding_request(len);
                 self.uplink.wake(now);
@@ -539,20 +538,6 @@ impl<S: ChunkScheme> Transfers<S> {
     pub fn handle_tick(&mut self, now: Timestamp, store: &CommitmentStore) {
         let Some(due_at) = self.next_tick_at.filter(|due_at| *due_at <= now) else { return };
         self.outbox.links.record_timer_lateness(now - due_at, &self.outbox.timing);
-        let links = &mut self.outbox.links;
-        let late = (now - due_at).saturating_sub(1000) as f64;
-        let elapsed = (now - due_at + 2000) as f64;
-        let w = 1.0 - (-elapsed / witness_link::knob!("TAU", 1e6)).exp();
-        links.late_share += (late / elapsed - links.late_share) * w;
-        let th = witness_link::knob!("TH", 0.15);
-        let is_starved = links.late_share > if links.is_starved { th * 0.7 } else { th };
-        if links.is_starved != is_starved {
-            links.is_starved = is_starved;
-            for peer in Vec::from_iter(links.list_links().map(|it| it.0)) {
-                self.outbox.links[peer].own_starved = is_starved;
-                self.outbox.send_message(now, peer, Message::Starved(is_starved));
-            }
-        }
         self.run_round(now, store);
     }
 

@@ -62,7 +62,6 @@ define_frames! {
     81 => ChainUpdate,
     88 => LookupRequest,
     89 => LookupReply,
-    96 => Starved,
 }
 
 /// Returns the length of the encoded frame, prefix included.

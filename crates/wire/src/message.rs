@@ -41,8 +41,6 @@ pub enum Message<R> {
     /// Of [`Extensions::LOOKUP`].
     LookupRequest(Box<crate::LookupRequest>),
     LookupReply(Box<crate::LookupReply>),
-    /// Of [`Extensions::STARVED`]: whether the sender lacks the CPU time to keep up with its peers.
-    Starved(bool),
     /// A frame of a later release. `len` counts the bytes after `frame_type`.
     Unknown {
         frame_type: u8,
@@ -76,8 +74,6 @@ impl Extensions {
     pub const LOOKUP: Self = Self(1 << 4);
     /// Catch-up lists only the turns that it names, in full pages, and several requests may be open.
     pub const SEGMENT: Self = Self(1 << 5);
-    /// Reports of a lack of CPU time.
-    pub const STARVED: Self = Self(1 << 6);
     const NAMES: &[(Self, &str)] = &[
         (Self::PUSH, "push"),
         (Self::ROSTER, "roster"),
@@ -85,7 +81,6 @@ impl Extensions {
         (Self::CHAIN, "chain"),
         (Self::LOOKUP, "lookup"),
         (Self::SEGMENT, "segment"),
-        (Self::STARVED, "starved"),
     ];
     /// Every extension of this release.
     pub const SUPPORTED: Self = Self((1 << Self::NAMES.len()) - 1);

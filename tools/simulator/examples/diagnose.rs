@@ -73,7 +73,6 @@ fn print_reads(plan: &Plan, outcome: &Outcome) {
             |time_ms: &Option<i64>| time_ms.map_or("never".into(), |it| it.to_string());
         let reads: Vec<_> = reads_ms[node].iter().map(format_read).collect();
         println!("{node},{:.1},{cpu_ms},{}", 100.0 * hardware.steal_share, reads.join(" "));
-        println!("F{node},{:?}", witness_simulator::floor_ms(plan, node, hardware.steal_share, 257.0));
     }
 }
 

@@ -45,7 +45,6 @@ pub struct Task {
 
 pub struct Cpu {
     core_count: u64,
- pub dbg: bool, dbg_at: u64,
     /// Converts the costs of the reference host to this one.
     cost_factor: f64,
     packet_cost: PacketCost,
@@ -63,7 +62,6 @@ impl Cpu {
     pub fn new(hardware: Hardware, steal_seed: [u8; 32]) -> Self {
         Self {
             core_count: hardware.core_count,
- dbg: false, dbg_at: 0,
             cost_factor: hardware.cpu_speed.recip(),
             packet_cost: match (hardware.has_tunnel, hardware.has_detailed_costs) {
                 (false, _) => KERNEL_CPU,
@@ -131,7 +129,6 @@ impl Cpu {
     /// Gives `thread` work that takes `cost` on the reference host.
     pub fn queue_task(&mut self, now: Nanos, thread: Thread, cost: Nanos) -> Task {
         self.advance_to(now);
-        if self.dbg && now > self.dbg_at + 100_000_000 { self.dbg_at = now; eprintln!("t {} run {} totals {:?} backlog {:?}", now as i64/1_000_000-5000, self.updated_at/1_000_000, self.totals.map(|it| it/1_000_000), self.backlogs.map(|it| it/1_000_000)); }
         let cost = self.scale_cost(cost);
         self.backlogs[thread as usize] += cost;
         self.totals[thread as usize] += cost;

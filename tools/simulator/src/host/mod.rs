@@ -111,7 +111,7 @@ impl Host {
     pub fn new(setup: Arc<Setup>, node: usize, hardware: Hardware, is_faulty: bool) -> Self {
         Self {
             stack: Stack::new(
-                { let mut c = Cpu::new(hardware, setup.plan.derive_seed("steal", &[node])); c.dbg = std::env::var("DBG").ok() == Some(node.to_string()); c },
+                Cpu::new(hardware, setup.plan.derive_seed("steal", &[node])),
                 setup.get_tcp_settings(),
                 setup.plan.derive_seed("network", &[node]),
             ),
