@@ -5,6 +5,7 @@
 mod block;
 mod idle;
 mod interface;
+mod memory;
 mod network;
 mod throughput;
 
@@ -37,6 +38,7 @@ enum Part {
     Start,
     Throughput,
     Idle,
+    Memory,
 }
 
 #[derive(Parser)]
@@ -56,12 +58,18 @@ struct Arguments {
     /// The relays' data is in a temporary directory under this one, which chooses the disk.
     #[arg(long, default_value = "/var/tmp")]
     data_directory: PathBuf,
+    /// It does not apply to the parts `throughput` and `idle`.
+    #[arg(long, default_value_t = 256)]
+    memory_cache_mib: u32,
     /// The cores of the middle relay in the part `throughput`, as for `taskset --cpu-list`.
     #[arg(long)]
     relay_cores: Option<String>,
     /// The peers of the measured relay in the part `idle`.
     #[arg(long, default_value_t = 400)]
     peer_count: usize,
+    /// The length of the chain in the part `memory`.
+    #[arg(long, default_value_t = 50_000)]
+    block_count: usize,
 }
 
 impl Arguments {
@@ -74,7 +82,7 @@ impl Arguments {
             topology: Topology::Line,
             node_count,
             uplink_mbit: 10_000,
-            memory_cache_mib: 256,
+            memory_cache_mib: self.memory_cache_mib,
             affinity: None,
         })
     }
@@ -127,6 +135,11 @@ async fn main() -> Result<()> {
             }
             Part::Start => time_starts(&arguments).await?.print_rows(FIRST_WITNESS_KIB),
             Part::Throughput => throughput::measure_throughput(&arguments).await?,
+            Part::Memory => {
+                for size_kib in sizes_kib {
+                    memory::measure_memory(&arguments, size_kib).await?;
+                }
+            }
             Part::Idle => idle::measure_idle_cpu(&arguments).await?,
         }
     }

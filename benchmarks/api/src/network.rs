@@ -145,6 +145,10 @@ impl Relay {
         Ok((result, Duration::from_nanos(times_ns.sum())))
     }
 
+    pub fn read_resident_mib(&self) -> Result<u64> {
+        Ok(self.open_process()?.status()?.vmrss.context("the process has no VmRSS")? >> 10)
+    }
+
     pub async fn wait_until_ready(&self) -> Result<()> {
         wait_until(async || self.client.check_readiness().await).await
     }

@@ -24,6 +24,12 @@ use crate::disk_space::{DiskSpace, SpaceProbe, probe_space};
 /// Without a disk cache, this much of the own bodies that are final stays for slower validators.
 const FINAL_OWN_BYTES_MAX: u64 = 4 << 30;
 
+/// The cache holds this many evictable bodies, or one for each MiB of `disk_cache_mib` if that is more.
+/// Each keeps its commitment in memory, about 1.6 KiB, so small witnesses must not fill the disk cache.
+const BODY_COUNT_LIMIT_MIN: usize = 16_384;
+/// A write evicts at most this many bodies for that limit, so that a large excess delays no publish.
+const COUNT_EVICTIONS_MAX: usize = 2;
+
 /// XFS and btrfs free a removed file's blocks in the background. A write waits this long for them.
 pub(crate) const RECLAIM_TIMEOUT: Duration = Duration::from_millis(500);
 const RECLAIM_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -95,6 +101,7 @@ impl CacheLimits {
 pub struct BodyCache {
     pub(crate) directory: PathBuf,
     capacity_bytes: u64,
+    body_count_limit: usize,
     unfinalized_limit_bytes: u64,
     pub(crate) index: Arc<Mutex<Index>>,
     pub(crate) space_probe: SpaceProbe,
@@ -115,6 +122,7 @@ impl BodyCache {
         let cache = Self {
             directory: directory.into(),
             capacity_bytes: to_bytes(limits.disk_cache_mib),
+            body_count_limit: BODY_COUNT_LIMIT_MIN.max(limits.disk_cache_mib as usize),
             unfinalized_limit_bytes: match limits.unfinalized_limit_mib {
                 0 => u64::MAX,
                 limit_mib => to_bytes(limit_mib),
@@ -388,6 +396,11 @@ impl BodyCache {
         let entry =
             Entry { sequence, id, witness_len, is_own, source: own_source.filter(|_| is_own) };
         self.recheck_observed_limit(entry.get_disk_len());
+        for _ in 0..COUNT_EVICTIONS_MAX {
+            let Some(evicted) = self.evict_for_count(id) else { break };
+            handle_eviction(evicted.id);
+            self.remove_file(&evicted);
+        }
         let mut excess_file_count = self.measure_file_system().map_or(0, |it| it.excess_file_count);
         while let Some(evicted) = self.evict_for(&entry, excess_file_count > 0)? {
             excess_file_count = excess_file_count.saturating_sub(1);
@@ -448,6 +461,12 @@ impl BodyCache {
             std::thread::sleep(RECLAIM_POLL_INTERVAL);
         }
         true
+    }
+
+    fn evict_for_count(&self, new_id: CommitmentId) -> Option<Entry> {
+        let mut index = self.index.lock();
+        let is_full = index.count_evictable() >= self.body_count_limit;
+        is_full.then(|| index.evict_oldest(Some(new_id)))?
     }
 
     /// Takes the next body out of the index that must go before `new_entry` is written. It counts
@@ -648,6 +667,17 @@ mod tests {
             cache.reserve_space(&Commitment { witness_len: 60 << 20, ..build_body(2).0 }).is_ok()
         );
         assert_eq!(cache.evict_for(&entry, false).unwrap(), None);
+    }
+
+    #[test]
+    fn evicts_small_bodies_by_count_gradually_and_counts_no_pinned_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let cache = BodyCache { capacity_bytes: u64::MAX, ..open_cache(directory.path()) };
+        (1..=6).for_each(|height| assert!(store_body(&cache, height, height == 1).is_empty()));
+        let cache = BodyCache { body_count_limit: 3, ..cache };
+        assert_eq!(store_body(&cache, 7, false), [2, 3]);
+        assert_eq!(store_body(&cache, 8, false), [4, 5]);
+        assert_eq!(store_body(&cache, 9, false), [6]);
     }
 
     #[test]

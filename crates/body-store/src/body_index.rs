@@ -246,6 +246,10 @@ impl Index {
         entries.find(|entry| entry.is_own && Some(entry.id.height) <= self.finalized_height)
     }
 
+    pub fn count_evictable(&self) -> usize {
+        self.evictable.len()
+    }
+
     pub fn can_evict(&self) -> bool {
         !self.evictable.is_empty()
     }

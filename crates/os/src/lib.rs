@@ -4,3 +4,4 @@
 pub mod buffer_pool;
 pub mod commit_priority;
 pub mod files;
+mod slabs;

@@ -10,7 +10,7 @@
 //! | `host-usage` | samples of the kernel's CPU accounting |
 //! | `records` | commits of the record store |
 //! | `body-writer`, `body-reader` | the disk cache |
-//! | `buffer-pool`, after the start | touches the pages of the memory cache |
+//! | `buffer-pool` | touches the pages of the memory cache, and releases the excess |
 //! | `blocking`, on demand | loading the stores, hashing uploads, signing, API reads from disk |
 
 use std::sync::Arc;
@@ -25,7 +25,7 @@ use tracing::{info, warn};
 use witness_body_store::BodyQueue;
 use witness_client::types::RelayEvent;
 use witness_commitment::PublicKey;
-use witness_os::buffer_pool::grow_pool_ahead;
+use witness_os::buffer_pool::maintain_pool;
 use witness_protocol::limits::{DEFAULT_DEADLINE_MS, DEFAULT_MAX_WITNESS_BYTES};
 use witness_protocol::wire::Extensions;
 use witness_protocol::{
@@ -172,7 +172,7 @@ fn start_threads(
     let memory_cache_bytes = (config.storage.memory_cache_mib as usize) << 20;
     let pool_thread = std::thread::Builder::new().name("buffer-pool".to_owned());
     let is_producer = !relay.signers.list_producers().is_empty();
-    pool_thread.spawn(move || grow_pool_ahead(memory_cache_bytes, is_producer))?;
+    pool_thread.spawn(move || maintain_pool(memory_cache_bytes, is_producer))?;
     let mut workers = Workers::new(relay.clone());
     workers.spawn_thread("driver", |relay| {
         relay.host_samples.start_sampling(relay.engine.clock)?;

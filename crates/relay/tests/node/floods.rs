@@ -1,6 +1,5 @@
 //! The memory that a flood from a peer or from a client can occupy.
 
-use std::fs;
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -33,12 +32,6 @@ async fn send_flood(connection: PeerConnection, message: &Message<RawChunk>) {
     }
 }
 
-fn read_peak_rss_kib(node: &TestNode) -> u64 {
-    let status = fs::read_to_string(format!("/proc/{}/status", node.get_pid())).unwrap();
-    let value = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
-    value.trim_end_matches("kB").trim().parse().unwrap()
-}
-
 #[tokio::test]
 async fn holds_no_replies_beyond_the_sync_budget() {
     let mut network = Network::create_line(2);
@@ -57,9 +50,9 @@ async fn holds_no_replies_beyond_the_sync_budget() {
         let is_reply = |message| matches!(message, Message::SyncReply(_)).then_some(());
         connection.receive_until(is_reply).await.unwrap();
     }
-    let initial_kib = read_peak_rss_kib(&network[0]);
+    let initial_kib = network[0].read_memory_kib("VmHWM");
     send_flood(connection, &build_sync_request(100)).await;
-    let growth_kib = read_peak_rss_kib(&network[0]) - initial_kib;
+    let growth_kib = network[0].read_memory_kib("VmHWM") - initial_kib;
     assert!(growth_kib < 48 << 10, "the peak resident memory grew by {growth_kib} KiB");
 }
 
@@ -69,7 +62,7 @@ async fn assert_little_buffered(request: &[u8]) {
     network[0].config.storage.memory_cache_mib = 16;
     network.start_all().await;
     network[0].wait_for_log("the memory cache is allocated").await;
-    let (initial_kib, mut streams) = (read_peak_rss_kib(&network[0]), Vec::new());
+    let (initial_kib, mut streams) = (network[0].read_memory_kib("VmHWM"), Vec::new());
     for _ in 0..400 {
         let address = network[0].config.api.listen_address.as_str();
         let mut stream = TcpStream::connect(address).await.unwrap();
@@ -78,7 +71,7 @@ async fn assert_little_buffered(request: &[u8]) {
         streams.push(stream);
     }
     network[0].client.get_status().await.unwrap();
-    let growth_kib = read_peak_rss_kib(&network[0]) - initial_kib;
+    let growth_kib = network[0].read_memory_kib("VmHWM") - initial_kib;
     assert!(growth_kib < 24 << 10, "the peak resident memory grew by {growth_kib} KiB");
 }
 
@@ -100,7 +93,7 @@ async fn holds_one_frame_and_one_record_for_each_of_430_connections() {
     network[0].config.storage.memory_cache_mib = 1;
     let peers: Vec<_> = (0..430).map(|_| TestPeer::admitted_by(&mut network[0])).collect();
     network[0].start().await;
-    let (initial_kib, mut connections) = (read_peak_rss_kib(&network[0]), Vec::new());
+    let (initial_kib, mut connections) = (network[0].read_memory_kib("VmHWM"), Vec::new());
     let mut unfinished_frame = (CHUNK_LEN as u32).to_be_bytes().to_vec();
     unfinished_frame.resize(CHUNK_LEN, 0);
     for peer in &peers {
@@ -113,7 +106,7 @@ async fn holds_one_frame_and_one_record_for_each_of_430_connections() {
         infos.iter().filter(|info| info.connected).count() == peers.len()
     })
     .await;
-    let growth_kib = read_peak_rss_kib(&network[0]) - initial_kib;
+    let growth_kib = network[0].read_memory_kib("VmHWM") - initial_kib;
     assert!(growth_kib < 56 << 10, "the peak resident memory grew by {growth_kib} KiB");
 }
 

@@ -13,6 +13,7 @@ mod durability;
 mod floods;
 mod headers;
 mod hosts;
+mod memory;
 mod migration;
 mod own_bodies;
 mod panics;

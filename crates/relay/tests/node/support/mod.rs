@@ -211,6 +211,13 @@ impl TestNode {
         Pid::from_child(self.process.as_ref().expect("the node is not running"))
     }
 
+    /// Returns a `field` of `/proc/PID/status`, such as `VmRSS`.
+    pub fn read_memory_kib(&self, field: &str) -> u64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.get_pid())).unwrap();
+        let value = status.lines().find_map(|line| line.strip_prefix(field)).unwrap();
+        value.trim_matches([':', 'k', 'B']).trim().parse().unwrap()
+    }
+
     pub fn send_signal(&self, signal: Signal) {
         signal_child(self.get_pid(), signal);
     }
