@@ -3,10 +3,12 @@
 #![forbid(unsafe_code)]
 
 mod peer_map;
+mod peer_set;
 mod token_bucket;
 mod visits;
 
 pub use peer_map::PeerMap;
+pub use peer_set::PeerSet;
 pub use token_bucket::TokenBucket;
 pub use visits::{get_visit_count, record_visits};
 

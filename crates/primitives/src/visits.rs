@@ -8,8 +8,8 @@ thread_local! {
     static VISIT_COUNT: Cell<u64> = const { Cell::new(0) };
 }
 
-/// Records that a scan has examined `count` peers. The iterators of a [`crate::PeerMap`] call this;
-/// a loop over another collection of peers must do so itself.
+/// Records that a scan has examined `count` peers. The iterators of a [`crate::PeerMap`] and a
+/// [`crate::PeerSet`] call this; a loop over another collection of peers must do so itself.
 #[inline]
 pub fn record_visits(count: usize) {
     VISIT_COUNT.set(VISIT_COUNT.get() + count as u64);

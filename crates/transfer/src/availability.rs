@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use witness_link::{Link, Links, Timing};
-use witness_primitives::{PeerKey, PeerMap, Timestamp};
+use witness_primitives::{PeerKey, PeerMap, PeerSet, Timestamp};
 use witness_wire::{ChunkSet, ChunkSummary, Progress, iterate_word};
 
 /// More waiting offers of one peer are merged into the latest.
@@ -84,6 +84,14 @@ pub(crate) struct Availability {
     exchanges: PeerMap<Exchange>,
     /// For each chunk, how many peers offer it.
     holder_counts: Vec<u16>,
+    /// The peers whose `offered_count` is not 0.
+    offering_count: usize,
+    /// The chunks that still have a holder, and that a peer other than an origin has offered.
+    spread: ChunkSet,
+    /// The peers with waiting offers.
+    waiting_peers: PeerSet,
+    /// The peers whose usable offers included a missing chunk at the latest `release_offers`.
+    suppliers: PeerSet,
 }
 
 impl Availability {
@@ -100,6 +108,10 @@ impl Availability {
             summary: None,
             exchanges: PeerMap::new(),
             holder_counts,
+            offering_count: 0,
+            spread: ChunkSet::default(),
+            waiting_peers: PeerSet::default(),
+            suppliers: PeerSet::default(),
         }
     }
 
@@ -144,14 +156,17 @@ impl Availability {
     /// Counts the missing chunks that a peer other than an origin offers.
     pub fn count_offered_missing(&self) -> u32 {
         let word_indexes = self.full_word_count..self.chunk_count.div_ceil(64) as usize;
-        let mut offered = vec![0; word_indexes.len()];
-        for exchange in self.exchanges.values().filter(|it| !it.is_origin) {
-            for (word, word_index) in offered.iter_mut().zip(word_indexes.clone()) {
-                *word |= exchange.offered.get_word(word_index);
-            }
-        }
-        let words = offered.into_iter().zip(word_indexes);
-        words.map(|(word, word_index)| (word & !self.held.get_word(word_index)).count_ones()).sum()
+        let get_word = |index| self.spread.get_word(index) & !self.held.get_word(index);
+        word_indexes.map(|word_index| get_word(word_index).count_ones()).sum()
+    }
+
+    pub fn has_offers(&self) -> bool {
+        self.offering_count > 0
+    }
+
+    /// Iterates over a superset of the peers for which [`Self::list_obtainable`] has a chunk.
+    pub fn list_suppliers(&self) -> impl Iterator<Item = PeerKey> {
+        self.suppliers.iter()
     }
 
     /// Starts an exchange with `peer`. Returns false if it has one.
@@ -165,8 +180,14 @@ impl Availability {
 
     pub fn remove_peer(&mut self, peer: PeerKey) {
         let Some(exchange) = self.exchanges.remove(peer) else { return };
+        self.waiting_peers.remove(peer);
+        self.suppliers.remove(peer);
+        self.offering_count -= usize::from(exchange.offered_count > 0);
         for (index, holder_count) in (0..).zip(&mut self.holder_counts) {
             *holder_count -= u16::from(exchange.offered.contains(index));
+            if *holder_count == 0 {
+                self.spread.remove(index);
+            }
         }
     }
 
@@ -211,6 +232,7 @@ impl Availability {
         for (word_index, word) in progress.chunks.list_words(self.chunk_count) {
             let added_bits = exchange.offered.insert_word(word_index, word);
             exchange.offered_count += added_bits.count_ones();
+            self.spread.insert_word(word_index, if progress.is_origin { 0 } else { word });
             iterate_word(word_index, added_bits)
                 .for_each(|index| self.holder_counts[index as usize] += 1);
         }
@@ -218,6 +240,7 @@ impl Availability {
             exchange.completed_at.get_or_insert(offered_at);
         }
         let is_new = exchange.offered_count > previous_count;
+        self.offering_count += usize::from(is_new && previous_count == 0);
         if (is_new || std::mem::take(&mut exchange.has_rejected))
             && self.held_count < self.chunk_count
         {
@@ -225,6 +248,7 @@ impl Availability {
             let merged_at =
                 exchange.waiting.pop_back_if(|_| is_full).map(|(usable_at, _)| usable_at);
             exchange.waiting.push_back((merged_at.unwrap_or(usable_at), progress.chunks.clone()));
+            self.waiting_peers.insert(peer);
         }
         is_new
     }
@@ -238,7 +262,8 @@ impl Availability {
 
     /// Makes the offers usable whose wait has ended.
     pub fn release_offers(&mut self, now: Timestamp) {
-        for exchange in self.exchanges.values_mut() {
+        self.waiting_peers.retain(|peer| {
+            let exchange = &mut self.exchanges[peer];
             while let Some((_, chunks)) =
                 exchange.waiting.pop_front_if(|(usable_at, _)| *usable_at <= now)
             {
@@ -247,8 +272,15 @@ impl Availability {
                         exchange.usable_word_end = exchange.usable_word_end.max(word_index + 1);
                     }
                 }
+                self.suppliers.insert(peer);
             }
-        }
+            !exchange.waiting.is_empty()
+        });
+        self.suppliers.retain(|peer| {
+            let Exchange { usable, usable_word_end, .. } = &self.exchanges[peer];
+            (self.full_word_count..*usable_word_end)
+                .any(|it| usable.get_word(it) & !self.held.get_word(it) != 0)
+        });
     }
 
     /// Iterates over the missing chunks that can be requested from `exchange`, other than `excluded`.
@@ -270,9 +302,8 @@ impl Availability {
 
     pub fn has_obtainable_chunk(&self) -> bool {
         let excluded = ChunkSet::default();
-        self.exchanges
-            .values()
-            .any(|exchange| self.list_obtainable(exchange, &excluded, 0).next().is_some())
+        let mut exchanges = self.list_suppliers().map(|peer| &self.exchanges[peer]);
+        exchanges.any(|exchange| self.list_obtainable(exchange, &excluded, 0).next().is_some())
     }
 
     /// Returns the time by which at least half of the peers that offer anything had every chunk.

@@ -145,12 +145,12 @@ fn check_stall<S: ChunkScheme>(
 ) {
     let Outbox { links, timing, .. } = &*outbox;
     let neighbors = || links.list_links().filter(|(_, link)| link.get_policy().is_neighbor);
-    let is_offered =
-        transfer.availability.list_exchanges().any(|(_, it)| it.get_offered_count() > 0);
+    let is_sought =
+        transfer.lifecycle.get_publish_time().is_none() && !transfer.availability.has_offers();
     // A holder of an old witness answers a query at once.
-    let timeout_us = match is_offered || transfer.lifecycle.get_publish_time().is_some() {
-        true => timing.get_stall_us(),
-        false => {
+    let timeout_us = match is_sought {
+        false => timing.get_stall_us(),
+        true => {
             neighbors().map(|(_, link)| link.get_rtt_us()).max().unwrap_or(0)
                 + 4 * timing.queue_us
                 + links.get_loop_delay_us()

@@ -7,7 +7,7 @@
 //! | The origin gives it to one peer | `scatter` |
 //! | That peer pushes it once; requests are answered | `send_queue`, in the order of `uplink` |
 //! | Every holder offers it | `availability` |
-//! | Every other node requests it | `scheduler` and `holders`, in the rounds of `download` |
+//! | Every other node requests it | `scheduler`, in the rounds of `download` |
 //! | In a fixed mesh, the request precedes the chunk | `forecast` |
 //! | It is verified and kept | `receive`, `deferred`, `bodies` |
 //!
@@ -23,7 +23,6 @@ mod deferred;
 mod download;
 mod fair_clock;
 mod forecast;
-mod holders;
 mod lifecycle;
 mod missed;
 mod outbox;

@@ -27,18 +27,13 @@ pub(crate) fn check_credit<S: ChunkScheme>(
     scheduler: &mut Scheduler,
     outbox: &mut Outbox<S>,
 ) -> Result<(), Box<Offense>> {
-    let (link, request) =
-        (&mut outbox.links[arrival.peer], (arrival.progress.id, S::get_index(&arrival.chunk)));
+    let (peer, request) = (arrival.peer, (arrival.progress.id, S::get_index(&arrival.chunk)));
+    let Outbox { links, timing, .. } = outbox;
     let has_credit = match arrival.delivery {
-        Delivery::Reply => scheduler.finish_request(
-            now,
-            arrival.peer,
-            request,
-            Ending::Served,
-            link,
-            &outbox.timing,
-        ),
-        Delivery::Push | Delivery::Scatter => link.receive_push(),
+        Delivery::Reply => {
+            scheduler.finish_request(now, peer, request, Ending::Served, links, timing)
+        }
+        Delivery::Push | Delivery::Scatter => links[peer].receive_push(),
     };
     let byte_count = S::get_encoded_len(&arrival.chunk) as u64;
     if has_credit { Ok(()) } else { Err(Box::new(Offense::UnrequestedBytes { byte_count })) }

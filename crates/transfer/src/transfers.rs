@@ -105,6 +105,7 @@ impl<S: ChunkScheme> Transfers<S> {
     /// Takes the extensions that both ends of the connection support.
     pub fn set_extensions(&mut self, peer: PeerKey, extensions: Extensions) {
         self.outbox.links[peer].set_extensions(extensions);
+        self.scheduler.update_peer(peer, &self.outbox.links[peer]);
     }
 
     /// Lets the connection carry padding in both directions.
@@ -117,6 +118,7 @@ impl<S: ChunkScheme> Transfers<S> {
             self.admission.missed.repeat_all_queries(now);
         }
         self.outbox.links[peer].set_policy(policy);
+        self.scheduler.update_peer(peer, &self.outbox.links[peer]);
         for transfer in self.table.list_transfers_mut().0 {
             transfer.invite_peer(now, peer, &mut self.outbox);
         }
@@ -303,7 +305,7 @@ impl<S: ChunkScheme> Transfers<S> {
         Reject { id, indexes }: &Reject,
     ) -> FrameClass {
         let mut transfer = self.table.find_transfer_mut(id);
-        let (link, timing) = (&self.outbox.links[peer], &self.outbox.timing);
+        let Outbox { links, timing, .. } = &self.outbox;
         let mut is_expected = !indexes.is_empty();
         for &index in indexes {
             let lacking = transfer.as_mut().filter(|it| !it.availability.is_held(index));
@@ -313,7 +315,7 @@ impl<S: ChunkScheme> Transfers<S> {
                 transfer.forecasts.postpone_chunk(peer, index, now + 4 * timing.queue_us);
             }
             is_expected &=
-                self.scheduler.finish_request(now, peer, (*id, index), ending, link, timing);
+                self.scheduler.finish_request(now, peer, (*id, index), ending, links, timing);
         }
         if is_expected { FrameClass::Useful } else { FrameClass::Useless }
     }

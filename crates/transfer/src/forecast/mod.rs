@@ -240,11 +240,10 @@ impl Transfer {
         let Self { forecasts, availability, lifecycle, .. } = self;
         forecasts.next_round_at = now + timing.queue_us * 2 / 5 + links.get_loop_delay_us();
         let (chunk_count, mut peers) = (availability.get_chunk_count(), Vec::new());
-        for (peer, exchange) in availability.list_exchanges().filter(|_| lifecycle.is_live()) {
-            let link = &links[peer];
-            if !link.exchanges_forecasts() || exchange.is_excluded() {
-                continue;
-            }
+        for peer in Vec::from_iter(scheduler.list_forecast_peers().filter(|_| lifecycle.is_live()))
+        {
+            let exchange = availability.find_exchange(peer).filter(|it| !it.is_excluded());
+            let (link, Some(exchange)) = (&links[peer], exchange) else { continue };
             if forecasts.advertised_arrivals.is_empty() {
                 scheduler.get_source(peer).reset_estimate(link, links, timing);
             }

@@ -4,13 +4,15 @@ use witness_link::{INBOUND, Link};
 use witness_primitives::PeerKey;
 use witness_wire::ChunkSet;
 
+use super::server::RequestKind;
+
 /// A node's only source may have this multiple of the usual queue.
 const QUEUE_FACTOR_MAX: f64 = 3.0;
 /// The part of a peer's round trip that is added to the limit of its queue.
 const QUEUE_RTT_SHARE: f64 = 0.3;
 
 /// A peer that has chunks to give, during one round.
-pub(crate) struct Holder<'a> {
+pub(super) struct Holder<'a> {
     pub peer: PeerKey,
     pub link: &'a Link,
     /// Background downloads can wait for a connection's slow start, except for their last chunks.
@@ -51,7 +53,7 @@ impl Holder<'_> {
 
 /// Returns the holder with the earliest reply among those whose queue is within `queue_us_max`. That
 /// limit does not apply if the reply would come after `remaining_us`, and so delay the whole witness.
-pub(crate) fn select_holder<'a, 'b>(
+pub(super) fn select_holder<'a, 'b>(
     holders: &'a mut [Holder<'b>],
     batch_len: usize,
     queue_us_max: f64,
@@ -80,17 +82,19 @@ pub(crate) fn select_holder<'a, 'b>(
 }
 
 /// The chunks of one witness that open requests still cover.
-pub(crate) struct PendingChunks {
+pub(super) struct PendingChunks {
     pub reserved: ChunkSet,
     pub tentative: ChunkSet,
 }
 
 impl PendingChunks {
     /// Returns false if `index` needs no further request of this kind.
-    pub fn insert_chunk(&mut self, index: u32, is_tentative: bool) -> bool {
-        match is_tentative {
-            true => !self.reserved.contains(index) && self.tentative.insert(index),
-            false => self.reserved.insert(index),
+    pub fn insert_chunk(&mut self, index: u32, kind: RequestKind) -> bool {
+        match kind {
+            RequestKind::Tentative => {
+                !self.reserved.contains(index) && self.tentative.insert(index)
+            }
+            RequestKind::Regular | RequestKind::Parked => self.reserved.insert(index),
         }
     }
 }
