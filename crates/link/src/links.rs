@@ -75,6 +75,7 @@ pub struct Links {
     /// When the downlink estimate expires, unless another chunk arrives.
     downlink_expires_at: Timestamp,
     was_downloading: bool,
+    is_starved: bool,
 }
 
 impl Default for Links {
@@ -102,6 +103,7 @@ impl Links {
             queue_started_at: 0,
             downlink_expires_at: 0,
             was_downloading: false,
+            is_starved: false,
         }
     }
 
@@ -115,6 +117,7 @@ impl Links {
 
     pub fn add_link(&mut self, now: Timestamp, peer: PeerKey, identity: PublicKey) {
         self.links.insert(peer, Link::new(now, identity));
+        self.links[peer].set_declines_forwarding(self.is_starved);
     }
 
     pub fn remove_link(&mut self, now: Timestamp, peer: PeerKey) {
@@ -203,6 +206,17 @@ impl Links {
 
     pub fn get_loop_delay_us(&self) -> u64 {
         self.loop_delay_us
+    }
+
+    /// Returns true if this node lacks the CPU time to keep up with its neighbors.
+    pub fn is_starved(&self) -> bool {
+        self.is_starved
+    }
+
+    /// A starved node grants no credit for forwarded chunks.
+    pub fn set_starved(&mut self, is_starved: bool) {
+        self.is_starved = is_starved;
+        self.links.values_mut().for_each(|link| link.set_declines_forwarding(is_starved));
     }
 
     pub fn record_timer_lateness(&mut self, lateness_us: u64, timing: &Timing) {

@@ -115,6 +115,8 @@ pub struct Link {
     push_limit_sent_at_us: Option<u32>,
     /// This node asks for no further pushes. Credit that it has granted stays valid.
     declines_pushes: bool,
+    /// This node grants credit only for scattered chunks.
+    declines_forwarding: bool,
     /// The greatest height of a chunk from the peer that had neither a transfer nor a body here.
     discarded_height: Option<u64>,
     keepalive_budget: TokenBucket<KEEPALIVE_BURST_FRAMES, KEEPALIVE_FRAMES_PER_S>,
@@ -152,6 +154,7 @@ impl Link {
             received_push_limit: 0,
             push_limit_sent_at_us: None,
             declines_pushes: false,
+            declines_forwarding: false,
             discarded_height: None,
             keepalive_budget: TokenBucket::default(),
         }
@@ -283,8 +286,13 @@ impl Link {
             self.received_push_limit = self.received_push_count.wrapping_add(credit_count);
         }
         let delay_us = self.delay.take_delay_us();
-        let push_limit =
-            if self.declines_pushes { self.received_push_count } else { self.received_push_limit };
+        let count_max = match (self.declines_pushes, self.declines_forwarding) {
+            (true, _) => 0,
+            (false, true) => SCATTER_RESERVE_COUNT.cast_unsigned(),
+            (false, false) => u32::MAX,
+        };
+        let open_count = self.received_push_limit.wrapping_sub(self.received_push_count);
+        let push_limit = self.received_push_count.wrapping_add(open_count.min(count_max));
         LinkReport { sent_at_us: now as u32, delay_us, push_limit }
     }
 
@@ -439,6 +447,10 @@ impl Link {
         self.declines_pushes = declines_pushes && self.policy.downlink_share < 1.0;
     }
 
+    pub(crate) fn set_declines_forwarding(&mut self, declines_forwarding: bool) {
+        self.declines_forwarding = declines_forwarding;
+    }
+
     pub fn has_push_credit(&self) -> bool {
         self.sent_push_limit.wrapping_sub(self.sent_push_count).cast_signed() > 0
     }
@@ -447,6 +459,16 @@ impl Link {
     pub fn has_forwarding_credit(&self) -> bool {
         self.sent_push_limit.wrapping_sub(self.sent_push_count).cast_signed()
             > SCATTER_RESERVE_COUNT
+    }
+
+    /// Returns true if the peer is a neighbor in a roster, which has many other sources.
+    pub fn is_roster_neighbor(&self) -> bool {
+        self.policy.push_group.is_some()
+    }
+
+    /// Returns true if a roster neighbor grants credit only for scattered chunks, as a starved node does.
+    pub fn is_starved(&self) -> bool {
+        self.is_roster_neighbor() && self.has_push_credit() && !self.has_forwarding_credit()
     }
 
     pub fn record_discarded_chunk(&mut self, height: u64) {

@@ -26,6 +26,8 @@ pub struct Counters {
     pub bans: u64,
     pub bodies_completed: u64,
     pub bodies_evicted: u64,
+    /// How often the node has begun to leave uploads to its neighbors, for lack of CPU time.
+    pub starvations: u64,
     /// Own witnesses that reached no peer.
     pub publishes_unreached: u64,
 }

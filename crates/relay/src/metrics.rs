@@ -212,6 +212,7 @@ impl Snapshot {
             ("peer_bans_total", "Peers disconnected as a penalty.", counters.bans),
             ("publishes_unreached_total", "Published witnesses that reached no peer.", counters.publishes_unreached),
             ("witnesses_completed_total", "Witnesses held in full.", counters.bodies_completed),
+            ("starvations_total", "Times that the relay began to leave uploads to its neighbors for lack of CPU time.", counters.starvations),
             ("witnesses_evicted_total", "Witnesses evicted from memory.", counters.bodies_evicted),
         ]
     }

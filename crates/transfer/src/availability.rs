@@ -8,6 +8,8 @@ use witness_wire::{ChunkSet, ChunkSummary, Progress, iterate_word};
 
 /// More waiting offers of one peer are merged into the latest.
 const WAITING_OFFERS_MAX: usize = 8;
+/// The interval of offers to a starved peer, as a multiple of the usual one.
+const STARVED_OFFER_FACTOR: u64 = 5;
 
 /// What one peer has offered, and what it has been offered.
 #[derive(Debug, Default)]
@@ -117,6 +119,10 @@ impl Availability {
 
     pub fn get_chunk_count(&self) -> u32 {
         self.chunk_count
+    }
+
+    pub fn get_held_count(&self) -> u32 {
+        self.held_count
     }
 
     pub fn get_missing_count(&self) -> u32 {
@@ -333,7 +339,7 @@ impl Availability {
             word_indexes.rfind(|it| self.held.get_word(*it) != 0).map_or(0, |it| it + 1);
         let is_due = |&(peer, exchange): &(PeerKey, &Exchange)| {
             let link = &links[peer];
-            let interval_us = Self::get_offer_interval_us(link, links, timing);
+            let interval_us = Self::get_offer_interval_us(exchange, link, links, timing);
             if exchange.is_excluded
                 || exchange
                     .advertised_at
@@ -341,9 +347,17 @@ impl Availability {
             {
                 return false;
             }
+            // A peer that is ahead has other sources for the chunks that this node could request.
+            let is_independent = links.is_starved()
+                && link.is_roster_neighbor()
+                && exchange.offered_count > self.held_count;
             let has_news = |word_index| {
-                let needless_bits =
-                    if exchange.is_origin { 0 } else { exchange.offered.get_word(word_index) };
+                let offered_bits = exchange.offered.get_word(word_index);
+                let needless_bits = match (exchange.is_origin, is_independent) {
+                    (true, _) => 0,
+                    (false, true) => offered_bits | self.requested.get_word(word_index),
+                    (false, false) => offered_bits,
+                };
                 self.held.get_word(word_index)
                     & !exchange.advertised.get_word(word_index)
                     & !needless_bits
@@ -358,15 +372,23 @@ impl Availability {
         self.exchanges.iter().filter(is_due).map(|(peer, _)| peer).collect()
     }
 
-    /// An offer to a distant peer gains less by haste. A node that waits for a core offers less often.
-    fn get_offer_interval_us(link: &Link, links: &Links, timing: &Timing) -> u64 {
+    /// An offer to a distant peer gains less by haste. A node that waits for a core offers less often,
+    /// and so do its peers, unless it needs their acknowledgements as an origin.
+    fn get_offer_interval_us(
+        exchange: &Exchange,
+        link: &Link,
+        links: &Links,
+        timing: &Timing,
+    ) -> u64 {
         let policy = link.get_policy();
         let base_us = match policy.service_class {
             crate::ServiceClass::Preferred => timing.tick_us,
             _ if policy.is_fallback || !policy.is_neighbor => timing.offer_us * 3,
             _ => timing.offer_us,
         };
-        base_us + (links.get_loop_delay_us() as f64 * 2.0) as u64
+        let is_starved = link.is_starved() && !exchange.is_origin;
+        base_us * if is_starved { STARVED_OFFER_FACTOR } else { 1 }
+            + (links.get_loop_delay_us() as f64 * 2.0) as u64
     }
 
     /// Returns the chunks to offer to `peer` now: all that are held if `is_servable`, else none.

@@ -12,7 +12,7 @@
 //! | It is verified and kept | `receive`, `deferred`, `bodies` |
 //!
 //! `admission`, `missed`, `selection`, `lifecycle`, `precedence` and `table` decide which witnesses
-//! are transferred, and in which order. `probe` only reports to the timelines.
+//! are transferred, and in which order. `starvation` detects a lack of CPU time. `probe` only reports to the timelines.
 
 #![forbid(unsafe_code)]
 
@@ -33,6 +33,7 @@ mod scatter;
 mod scheduler;
 mod selection;
 mod send_queue;
+mod starvation;
 mod table;
 mod transfer;
 mod transfers;

@@ -30,6 +30,8 @@ pub enum Output<S: ChunkScheme> {
     /// A client reads a body that was fetched for a peer, so a holder must now store it.
     BodyDemanded(CommitmentId),
     BodyEvicted,
+    /// This node has begun to leave uploads to its neighbors, for lack of CPU time.
+    Starved,
     /// A chunk of `len` bytes from `peer`, which was reported as wasted, has been used after all.
     DeferredChunkUsed {
         peer: PeerKey,

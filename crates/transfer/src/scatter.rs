@@ -314,11 +314,16 @@ impl Scatter {
                 // A peer that has just connected may have just started, with all its connections in slow start.
                 let startup_us =
                     (link.get_open_time() + timing.deadline_us).saturating_sub(now) as f64;
+                // A starved peer would push the chunk on late, and delay its own download.
+                let starved_us = if link.has_forwarding_credit() { 0 } else { timing.deadline_us };
                 // A turn left from an earlier witness must not outweigh the distance.
                 let is_delaying = distance_us > 0.0 && !self.unsent.is_empty();
                 let turn_at = if is_delaying { now.max(*turn_at) } else { *turn_at };
                 turns.push((
-                    turn_at as f64 + DELAY_WEIGHT * excess_us + distance_us + startup_us,
+                    (turn_at + starved_us) as f64
+                        + DELAY_WEIGHT * excess_us
+                        + distance_us
+                        + startup_us,
                     peer,
                 ));
             }

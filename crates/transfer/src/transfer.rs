@@ -15,8 +15,8 @@ use crate::outbox::Outbox;
 use crate::scatter::{self, Scatter};
 use crate::send_queue::SendQueue;
 
-/// The offers of a fallback peer wait for at most this multiple of `queue_us`.
-const FALLBACK_WAIT_QUEUES: f64 = 4.0;
+/// The offers of a fallback peer or a starved one wait for at most this multiple of `queue_us`.
+const FALLBACK_WAIT_QUEUES: u64 = 4;
 /// A request with more rejected indexes is no routine frame: its answer costs as much as it does.
 const ROUTINE_REJECTION_COUNT_MAX: usize = 64;
 
@@ -346,11 +346,11 @@ impl Transfer {
         outbox: &mut Outbox<S>,
     ) -> bool {
         let link = &outbox.links[peer];
-        let wait_us = if link.get_policy().is_fallback {
-            (outbox.timing.queue_us as f64 * FALLBACK_WAIT_QUEUES).min(link.get_rtt_us() as f64)
-                as u64
-        } else {
-            0
+        let wait_us_max = FALLBACK_WAIT_QUEUES * outbox.timing.queue_us;
+        let wait_us = match (link.is_starved(), link.get_policy().is_fallback) {
+            (true, _) => wait_us_max,
+            (false, true) => wait_us_max.min(link.get_rtt_us()),
+            (false, false) => 0,
         };
         let is_new =
             self.availability.add_offers(peer, progress, link.get_heard_time(), now + wait_us);

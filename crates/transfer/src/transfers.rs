@@ -20,6 +20,7 @@ use crate::probe::{LinkProbe, TransferProbe};
 use crate::receive::{self, Arrival};
 use crate::scheduler::{Ending, Scheduler};
 use crate::selection::Selection;
+use crate::starvation::StarvationDetector;
 use crate::table::Table;
 use crate::transfer::{Transfer, build_announce, classify_rejection};
 use crate::uplink::Uplink;
@@ -42,6 +43,7 @@ pub struct Transfers<S: ChunkScheme> {
     scheduler: Scheduler,
     deferred: DeferredChunks<S::Verified>,
     uplink: Uplink,
+    starvation: StarvationDetector,
     outbox: Outbox<S>,
     /// `None` while no transfer is active.
     next_tick_at: Option<Timestamp>,
@@ -66,6 +68,7 @@ impl<S: ChunkScheme> Transfers<S> {
             scheduler: Scheduler::new(random),
             deferred: DeferredChunks::new(),
             uplink: Uplink::default(),
+            starvation: StarvationDetector::default(),
             outbox: Outbox::new(Links::new(), Timing::new(config.deadline_us, DEFAULT_UPLINK_MBIT)),
             next_tick_at: None,
             maintained_at: 0,
@@ -587,6 +590,7 @@ impl<S: ChunkScheme> Transfers<S> {
         self.build_selection(store).query_missed(now);
         self.update_priorities(now, store);
         self.table.close_idle_transfers(now, &mut self.outbox);
+        self.starvation.update_links(now, self.table.list_transfers(), &mut self.outbox);
         if self.next_tick_at.is_none() {
             self.run_round(now, store);
         }

@@ -49,7 +49,7 @@ fn timelines_show_the_steal_time_and_the_cpu_time_of_their_host() {
             expected_percent.contains(&(100 * usage.steal_us / usage.duration_us)),
             "{usage:?}"
         );
-        assert!((100_000..300_000).contains(&usage.cpu_us), "{usage:?}");
+        assert!((50_000..300_000).contains(&usage.cpu_us), "{usage:?}");
     }
 }
 
