@@ -2,10 +2,11 @@
 //!
 //! A known peer has an allowance of its own, which its [`DialHint`] selects from any address. So no
 //! other node can use it up, not even one behind the same address. All other handshakes are limited
-//! per source and in total.
+//! per source and in total. So are a known peer's, until one of those limits is first reached.
 
 use std::collections::HashMap;
 
+use witness_commitment::PublicKey;
 use witness_primitives::{SECOND_US, Timestamp, TokenBucket};
 
 use crate::dial_hint::DialHint;
@@ -19,6 +20,9 @@ type SourceAllowance = TokenBucket<{ 63 * HANDSHAKE_KIB }, 36>;
 /// A handshake costs about 0.2 ms of CPU, so this is a twentieth of a core.
 type TotalAllowance = TokenBucket<{ 255 * HANDSHAKE_KIB }, { 256 * HANDSHAKE_KIB }>;
 
+/// A flood causes an update of the known peers at most this often.
+const UPDATE_INTERVAL_US: u64 = SECOND_US / 4;
+
 /// The allowance that has paid for a handshake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Allowance {
@@ -28,7 +32,9 @@ pub(crate) enum Allowance {
 
 #[derive(Default)]
 pub(crate) struct HandshakeLimiter {
+    hints: HashMap<PublicKey, Option<DialHint>>,
     peers: HashMap<DialHint, PeerAllowance>,
+    update_at: Timestamp,
     /// `total` bounds the number of entries.
     sources: HashMap<Source, SourceAllowance>,
     total: TotalAllowance,
@@ -36,10 +42,22 @@ pub(crate) struct HandshakeLimiter {
 }
 
 impl HandshakeLimiter {
-    /// Replaces the known peers. One that stays keeps its balance.
-    pub(crate) fn set_known_peers(&mut self, hints: impl Iterator<Item = DialHint>) {
+    pub(crate) fn is_update_due(&self, now: Timestamp) -> bool {
+        now >= self.update_at
+    }
+
+    /// Replaces the known peers. One that stays keeps its hint and its balance.
+    pub(crate) fn set_known_peers(
+        &mut self,
+        now: Timestamp,
+        identities: impl Iterator<Item = PublicKey>,
+        compute_hint: impl Fn(&PublicKey) -> Option<DialHint>,
+    ) {
+        self.update_at = now + UPDATE_INTERVAL_US;
+        let get_hint = |it| (it, self.hints.get(&it).copied().unwrap_or_else(|| compute_hint(&it)));
+        self.hints = identities.map(get_hint).collect();
         let get_allowance = |hint| (hint, self.peers.get(&hint).copied().unwrap_or_default());
-        self.peers = hints.map(get_allowance).collect();
+        self.peers = self.hints.values().flatten().copied().map(get_allowance).collect();
     }
 
     /// Charges one handshake, or returns `None` if no allowance covers it.
@@ -83,10 +101,17 @@ mod tests {
         DialHint(index.to_be_bytes())
     }
 
+    fn set_peer_count(limiter: &mut HandshakeLimiter, count: u128) {
+        let identities = (0..count).map(|index| {
+            PublicKey([make_hint(index).0; 2].concat().try_into().unwrap())
+        });
+        limiter.set_known_peers(START, identities, |it| it.0.first_chunk().copied().map(DialHint));
+    }
+
     #[test]
     fn admits_every_honest_peer_while_a_fifth_and_unknown_nodes_flood_from_its_address() {
         let mut limiter = HandshakeLimiter::default();
-        limiter.set_known_peers((0..1000).map(make_hint));
+        set_peer_count(&mut limiter, 1000);
         let flood = (800..1100).flat_map(|index| [(index as u8, make_hint(index)); 100]);
         let admitted = flood
             .filter_map(|(index, hint)| limiter.try_admit(START, make_source(index), Some(hint)));
@@ -104,7 +129,7 @@ mod tests {
         let mut count_admitted = |minute: u64| {
             let is_admitted = |step: &u64| {
                 let now = START + minute * 60 * SECOND_US + step * 10_000;
-                limiter.set_known_peers([make_hint(0)].into_iter());
+                set_peer_count(&mut limiter, 1);
                 limiter.try_admit(now, make_source(0), Some(make_hint(0))).is_some()
             };
             (0..6000).filter(is_admitted).count() as u64

@@ -11,7 +11,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::Notify;
 use tokio::time::timeout;
 use tracing::debug;
 use witness_commitment::PublicKey;
@@ -26,7 +25,7 @@ use crate::rate_limited_log::warn_about_peer;
 use crate::socket_pool::{SocketPool, Source};
 use crate::{Connection, Endpoint, HandshakeError, Session};
 
-/// How often the known peers are read from the core, which also learns of them from the network.
+/// How often the peers' addresses are read from the core, which also learns of them from the network.
 const PEER_POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// How often every peer's host name is resolved ahead, so that a dial waits for no lookup.
 const RESOLVE_INTERVAL: Duration = Duration::from_secs(600);
@@ -67,7 +66,6 @@ pub struct Connector<Host> {
     silent_sockets: SocketPool<Source>,
     peer_handshakes: SocketPool<DialHint>,
     source_handshakes: SocketPool<Source>,
-    roster_changed: Notify,
 }
 
 impl<Host: ConnectorHost> Connector<Host> {
@@ -82,7 +80,6 @@ impl<Host: ConnectorHost> Connector<Host> {
             silent_sockets: SocketPool::new(get_pool_capacity),
             peer_handshakes: SocketPool::new(get_pool_capacity),
             source_handshakes: SocketPool::new(|| SOURCE_HANDSHAKES_MAX.min(get_pool_capacity())),
-            roster_changed: Notify::new(),
         }
     }
 
@@ -118,11 +115,6 @@ impl<Host: ConnectorHost> Connector<Host> {
         });
     }
 
-    /// Gives the nodes of the core's current roster their handshake allowances at once.
-    pub fn reload_roster(&self) {
-        self.roster_changed.notify_one();
-    }
-
     async fn refresh_names(self: Arc<Self>) {
         let resolver = &self.endpoint.resolver;
         loop {
@@ -138,22 +130,28 @@ impl<Host: ConnectorHost> Connector<Host> {
         }
     }
 
-    async fn track_known_peers(self: Arc<Self>) {
-        let mut hints = BTreeMap::new();
-        loop {
-            let peers = self.host.list_known_peers();
-            hints.retain(|identity, _| peers.contains_key(identity));
-            for identity in peers.into_keys() {
-                let compute_hint = || self.endpoint.hint_key.compute_inbound_hint(&identity);
-                hints.entry(identity).or_insert_with(compute_hint);
-            }
-            self.limiter.lock().set_known_peers(hints.values().flatten().copied());
-            let _ = timeout(PEER_POLL_INTERVAL, self.roster_changed.notified()).await;
+    /// Gives each known peer its own allowance. A hint costs 0.1 ms, which for a whole roster is
+    /// more than the rest of a start, so this runs only after a shared limit has been reached.
+    fn update_known_peers(&self, now: Timestamp) {
+        let mut limiter = self.limiter.lock();
+        if limiter.is_update_due(now) {
+            let identities = self.host.list_known_peers().into_keys();
+            limiter.set_known_peers(now, identities, |identity| {
+                self.endpoint.hint_key.compute_inbound_hint(identity)
+            });
         }
     }
 
+    fn find_allowance(&self, source: Source, hint: Option<DialHint>) -> Option<Allowance> {
+        let now = self.host.get_time();
+        let try_admit = || self.limiter.lock().try_admit(now, source, hint);
+        try_admit().or_else(|| {
+            self.update_known_peers(now);
+            try_admit()
+        })
+    }
+
     async fn accept_peers(self: Arc<Self>, listener: TcpListener) {
-        tokio::spawn(self.clone().track_known_peers());
         loop {
             let (stream, address) = accept_stream(&listener).await;
             tokio::spawn(self.clone().accept_peer(stream, address));
@@ -168,12 +166,16 @@ impl<Host: ConnectorHost> Connector<Host> {
         let Some(Ok(Ok(hint))) = self.silent_sockets.run_in_slot(source, peek).await else {
             return;
         };
-        let allowance = self.limiter.lock().try_admit(self.host.get_time(), source, hint);
+        let allowance = self.find_allowance(source, hint);
         let handshake = Box::pin(self.endpoint.accept(stream));
         let session = match allowance {
             Some(Allowance::Peer(hint)) => self.peer_handshakes.run_in_slot(hint, handshake).await,
             Some(Allowance::Source(source)) => {
-                self.source_handshakes.run_in_slot(source, handshake).await
+                let session = self.source_handshakes.run_in_slot(source, handshake).await;
+                if session.is_none() {
+                    self.update_known_peers(self.host.get_time());
+                }
+                session
             }
             None => None,
         };

@@ -121,7 +121,6 @@ pub(super) fn apply_roster(api: &Api, roster: Arc<Roster>) -> Result<RosterResul
         RosterError::TooManyPending => ApiError::new(Cause::TooManyRosters, error),
         _ => ApiError::invalid_request(error),
     })?;
-    api.relay.connector.reload_roster();
     Ok(result)
 }
 
