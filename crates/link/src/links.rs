@@ -39,6 +39,7 @@ pub const DEFAULT_UPLINK_MBIT: u32 = 1000;
 /// Half of the time after which a peer counts a connection as silent.
 const HEARTBEAT_US: u64 = SECOND_US * 3 / 4;
 /// The padding that this node requests from one identity, which could otherwise reconnect for more.
+/// Useful chunks refill it, so that each replacement of a working peer's connection gets its window.
 type PaddingBudget = TokenBucket<{ 14 * MIB }, { 4 * KIB }>;
 
 /// Returns the time between two adjustments of the rates.
@@ -465,6 +466,12 @@ impl Links {
             link.record_padding_request(len);
             len
         })
+    }
+
+    pub fn refund_padding(&mut self, peer: PeerKey, len: u64) {
+        if let Some(budget) = self.padding_budgets.get_mut(&self.links[peer].get_identity()) {
+            budget.refund(len);
+        }
     }
 
     /// Returns a peer that awaits padding, and the length of its next frame.

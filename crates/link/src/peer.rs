@@ -82,6 +82,8 @@ pub struct Link {
     /// The lowest round trip since the connection opened.
     lowest_rtt_us: u64,
     is_path_lengthened: bool,
+    /// The kernel's lowest round trip, which unlike `delay` includes no wait for a core.
+    socket_rtt_us: u64,
     /// The lowest inbound and outbound queueing delay of the current period.
     queue_delays_us: [Option<u64>; 2],
     /// The latest inbound and outbound queueing delay.
@@ -134,6 +136,7 @@ impl Link {
             delay: DelayMeter::default(),
             lowest_rtt_us: u64::MAX,
             is_path_lengthened: false,
+            socket_rtt_us: u64::MAX,
             queue_delays_us: [None; 2],
             latest_delays_us: [0; 2],
             chunk_delay_us: None,
@@ -178,6 +181,10 @@ impl Link {
 
     pub fn allow_padding(&mut self) {
         self.allows_padding = true;
+    }
+
+    pub fn set_socket_rtt(&mut self, rtt_us: u64) {
+        self.socket_rtt_us = rtt_us;
     }
 
     pub fn supports_push(&self) -> bool {
@@ -493,7 +500,11 @@ impl Link {
 
     /// Returns the congestion window that the peer's share of the link needs.
     fn get_window_bytes(&self, link_bytes_per_us: f64) -> u64 {
-        let path_bytes = self.get_rtt_us() as f64 * link_bytes_per_us.min(EVENT_LOOP_BYTES_PER_US);
+        // On a busy host, the first frames show a long path, and its padding would add to the load.
+        let growth_us = self.get_rtt_us().saturating_sub(self.lowest_rtt_us);
+        let rtt_us =
+            self.get_rtt_us().min(self.socket_rtt_us.saturating_mul(2).saturating_add(growth_us));
+        let path_bytes = rtt_us as f64 * link_bytes_per_us.min(EVENT_LOOP_BYTES_PER_US);
         // Even a small share arrives in whole chunks.
         (path_bytes * self.policy.downlink_share).max(path_bytes.min(2.0 * CHUNK_LEN as f64)) as u64
     }

@@ -196,6 +196,7 @@ impl Account {
 
     pub fn record_sent_chunk(&mut self, len: u64) {
         self.counters.chunk_bytes_sent += len;
+        self.padding.refund(len);
         self.pay_for_forecasts(len / FORECAST_REFUND_DIVISOR);
         self.provisional_bytes =
             self.provisional_bytes.saturating_sub(len / PROVISIONAL_REFUND_DIVISOR);

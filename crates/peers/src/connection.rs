@@ -1,29 +1,24 @@
-//! One admitted connection: whether it works, and whether a new one replaces it.
+//! One admitted connection: its state, and whether a new one replaces it.
 
 use std::net::IpAddr;
 
 use witness_commitment::PublicKey;
-use witness_primitives::{ConnectionId, MILLISECOND_US, SECOND_US, Timestamp};
+use witness_primitives::{ConnectionId, SECOND_US, Timestamp};
 
 use crate::accounts::AccountKey;
+use crate::health::Health;
 use crate::{CloseReason, PeerRole};
 
-/// Each end sends a frame every second. After this silence, a new connection replaces the old one.
-const REPLACEABLE_SILENCE_US: u64 = 1250 * MILLISECOND_US;
-/// After this silence a target is dialed again, because TCP's retransmission backoff would keep
-/// the connection silent for seconds after a partition heals.
-const REDIAL_SILENCE_US: u64 = 2 * SECOND_US;
-/// That silence doubles, `REDIAL_DOUBLING_COUNT_MAX` times at most, with each replacement over a path that worked.
-const REDIAL_DOUBLING_COUNT_MAX: u32 = 3;
-/// A dial that takes this long has lost its first SYN, so the path did not work.
-const SYN_TIMEOUT_US: u64 = SECOND_US;
-/// A connection of this age resets the doubling.
-const DOUBLING_RESET_US: u64 = 60 * SECOND_US;
-const IDLE_TIMEOUT_US: u64 = 30 * SECOND_US;
+/// A connection carries its first large frame within this time: padding, or the next block.
+const FIRST_LARGE_FRAME_US: u64 = 3 * SECOND_US;
 /// Connections in opposite directions that complete within this time are simultaneous.
 const SIMULTANEOUS_US: u64 = 2 * SECOND_US;
 /// A frame that arrives this long after the handshake shows that the connection is stable.
 const STABLE_US: u64 = SECOND_US;
+/// After a pause, this process reads what has arrived meanwhile before it judges any silence.
+pub(crate) const RESUMPTION_READ_US: u64 = SECOND_US / 5;
+/// The dials that a pause of this process caused complete within this time after it.
+const RESUMPTION_DIAL_US: u64 = 2 * SECOND_US;
 /// Pauses last this much longer than the debt, so that they are not renewed for every frame.
 const PAUSE_MARGIN_US: u64 = SECOND_US / 4;
 
@@ -44,7 +39,8 @@ pub(crate) enum Liveness {
     Unconfirmed,
     Confirmed,
     Stable,
-    Silent,
+    /// It has stalled for so long that a target is dialed again.
+    Broken,
 }
 
 #[derive(Debug)]
@@ -52,15 +48,13 @@ pub(crate) struct Connection {
     endpoint: Endpoint,
     liveness: Liveness,
     connected_at: Timestamp,
-    /// The last frame, moved forward by the time for which this node was not reading.
-    last_frame_at: Timestamp,
+    pub health: Health,
     useful_at: Option<Timestamp>,
     /// The last chunk that was sent, or the handshake.
     served_at: Timestamp,
     reads_paused_until: Timestamp,
-    redial_doubling_count: u32,
-    /// A dial has failed since the last frame, so the path did not work.
-    has_failed_redial: bool,
+    /// This node has dialed it with small segments.
+    pub uses_small_segments: bool,
 }
 
 impl Connection {
@@ -69,12 +63,11 @@ impl Connection {
             endpoint,
             liveness: Liveness::Unconfirmed,
             connected_at: now,
-            last_frame_at: now,
+            health: Health::new(now),
             useful_at: None,
             served_at: now,
             reads_paused_until: 0,
-            redial_doubling_count: 0,
-            has_failed_redial: false,
+            uses_small_segments: false,
         }
     }
 
@@ -108,75 +101,56 @@ impl Connection {
 
     /// Returns the new liveness if the frame changed it.
     pub fn record_frame(&mut self, now: Timestamp) -> Option<Liveness> {
-        (self.last_frame_at, self.has_failed_redial) = (now, false);
+        self.health.record_reception(now);
+        if self.liveness == Liveness::Broken {
+            return None;
+        }
         let is_stable = now >= self.connected_at + STABLE_US;
         let liveness = if is_stable { Liveness::Stable } else { Liveness::Confirmed };
         (std::mem::replace(&mut self.liveness, liveness) != liveness).then_some(liveness)
     }
 
-    /// Does not count `duration_us`, which has just ended, as silence.
-    pub fn exclude_silence(&mut self, now: Timestamp, duration_us: u64) {
-        self.last_frame_at = (self.last_frame_at + duration_us).min(now);
+    /// Returns whether the connection is broken, if that has changed.
+    pub fn update_liveness(&mut self, now: Timestamp) -> Option<bool> {
+        let is_broken = self.health.is_broken(now);
+        (is_broken != (self.liveness == Liveness::Broken)).then(|| {
+            self.liveness = if is_broken { Liveness::Broken } else { Liveness::Confirmed };
+            is_broken
+        })
     }
 
-    pub fn get_silence_us(&self, now: Timestamp) -> u64 {
-        now.saturating_sub(self.last_frame_at.max(self.reads_paused_until))
-    }
-
-    pub fn is_idle(&self, now: Timestamp) -> bool {
-        self.get_silence_us(now) > IDLE_TIMEOUT_US
-    }
-
-    /// Returns true if the connection has just become silent.
-    pub fn detect_silence(&mut self, now: Timestamp) -> bool {
-        self.get_silence_us(now) >= REDIAL_SILENCE_US << self.get_doubling_count(now)
-            && std::mem::replace(&mut self.liveness, Liveness::Silent) != Liveness::Silent
-    }
-
-    fn get_doubling_count(&self, now: Timestamp) -> u32 {
-        if now < self.connected_at + DOUBLING_RESET_US { self.redial_doubling_count } else { 0 }
-    }
-
-    pub fn record_failed_redial(&mut self) {
-        self.has_failed_redial = true;
-    }
-
-    /// Notes that this connection, dialed at `dialed_at`, replaces `old`. If the first dial was quick,
-    /// a congested link caused the silence, and a new connection only discards the bytes in flight.
-    pub fn record_replacement(&mut self, old: &Self, dialed_at: Timestamp) {
-        let now = self.connected_at;
-        if old.liveness == Liveness::Silent
-            && !old.has_failed_redial
-            && now < dialed_at + SYN_TIMEOUT_US
-        {
-            self.redial_doubling_count =
-                (old.get_doubling_count(now) + 1).min(REDIAL_DOUBLING_COUNT_MAX);
-        }
+    /// Returns true if the connection has worked for long enough to have carried a large frame.
+    pub fn has_proved_path(&self) -> bool {
+        self.health.get_progress_time() >= self.connected_at + FIRST_LARGE_FRAME_US
     }
 
     /// Returns the end of a new pause, if the peer is in debt beyond the current pause.
     pub fn extend_pause(&mut self, now: Timestamp, debt_end: Timestamp) -> Option<Timestamp> {
         (debt_end > now.max(self.reads_paused_until)).then(|| {
             self.reads_paused_until = debt_end + PAUSE_MARGIN_US;
+            self.health.record_reception(self.reads_paused_until);
             self.reads_paused_until
         })
     }
 
-    /// Decides whether a new connection of the same identity replaces this one.
+    /// Decides whether a new connection of the same identity replaces this one. `resumed_us` is
+    /// the time since the last pause of this process.
     pub fn check_replacement(
         &self,
         now: Timestamp,
         own_identity: &PublicKey,
         is_outbound: bool,
-        has_resumed: bool,
+        resumed_us: u64,
     ) -> Result<(), CloseReason> {
         let is_simultaneous =
             self.endpoint.is_outbound != is_outbound && now < self.connected_at + SIMULTANEOUS_US;
         // Of two simultaneous dials, both ends keep the one made by the lower identity.
         let is_preferred = is_outbound == (*own_identity < self.endpoint.identity);
-        if (is_simultaneous && is_preferred) || self.get_silence_us(now) >= REPLACEABLE_SILENCE_US {
+        let is_stalled = self.health.is_replaceable(now, is_outbound)
+            && (resumed_us >= RESUMPTION_READ_US || self.liveness == Liveness::Broken);
+        if (is_simultaneous && is_preferred) || is_stalled {
             Ok(())
-        } else if is_simultaneous || is_outbound || has_resumed {
+        } else if is_simultaneous || is_outbound || resumed_us < RESUMPTION_DIAL_US {
             // A pause of either end causes a dial, which completes as the old connection resumes.
             Err(CloseReason::Unneeded)
         } else {

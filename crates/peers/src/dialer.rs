@@ -12,6 +12,8 @@ use witness_primitives::{MILLISECOND_US, SECOND_US, Timestamp, TokenBucket};
 
 const RETRY_DELAY_US: u64 = 50 * MILLISECOND_US;
 const RETRY_DELAY_US_MAX: u64 = 400 * MILLISECOND_US;
+/// The driver's timeout for the TCP handshake.
+const TIMED_OUT_US: u64 = SECOND_US;
 const RETRY_BURST_DIALS: u64 = 256;
 const RETRY_DIALS_PER_S: u64 = 8;
 /// The retries that one successful retry earns.
@@ -23,6 +25,7 @@ const ATTEMPTS_LIFETIME_US: u64 = 120 * SECOND_US;
 #[derive(Debug, Default)]
 struct Attempts {
     count: u32,
+    /// While a dial is pending, its start.
     retry_at: Timestamp,
     has_failed: bool,
 }
@@ -33,9 +36,10 @@ pub(crate) struct Dialer {
     targets: BTreeMap<PublicKey, bool>,
     /// The targets without a working connection.
     unconnected: BTreeSet<PublicKey>,
-    /// When each unanswered dial started.
-    pending: BTreeMap<PublicKey, Timestamp>,
+    pending: BTreeSet<PublicKey>,
     attempts: BTreeMap<PublicKey, Attempts>,
+    /// How many connections of a target have stalled in a row, without a failed dial in between.
+    stall_counts: BTreeMap<PublicKey, u32>,
     retry_budget: TokenBucket<RETRY_BURST_DIALS, RETRY_DIALS_PER_S>,
 }
 
@@ -49,6 +53,7 @@ impl Dialer {
     pub fn remove_target(&mut self, identity: &PublicKey) {
         if self.targets.get(identity) == Some(&false) {
             self.targets.remove(identity);
+            self.clear_stalls(identity);
             self.unconnected.remove(identity);
         }
     }
@@ -78,13 +83,32 @@ impl Dialer {
         }
     }
 
-    /// Ends the pending dial of `identity`, and returns when it started.
-    pub fn finish_dial(&mut self, now: Timestamp, identity: &PublicKey) -> Option<Timestamp> {
-        if let Some(attempts) = self.attempts.get_mut(identity) {
+    /// Ends the pending dial of `identity`. A dial that has timed out was its own delay.
+    pub fn finish_dial(&mut self, now: Timestamp, identity: &PublicKey) {
+        self.pending.remove(identity);
+        if let Some(attempts) = self.attempts.get_mut(identity)
+            && now < attempts.retry_at + TIMED_OUT_US
+        {
             let delay_us = RETRY_DELAY_US << attempts.count.saturating_sub(1).min(8);
             attempts.retry_at = now + delay_us.min(RETRY_DELAY_US_MAX);
         }
-        self.pending.remove(identity)
+    }
+
+    pub fn record_stall(&mut self, identity: PublicKey) {
+        if self.is_target(&identity) {
+            let count = self.stall_counts.entry(identity).or_default();
+            *count = count.saturating_add(1);
+        }
+    }
+
+    pub fn clear_stalls(&mut self, identity: &PublicKey) {
+        self.stall_counts.remove(identity);
+    }
+
+    /// Returns true if handshakes pass and connections stall, as on a path that drops large packets
+    /// without an ICMP message. One stall may be an outage that has ended before the dial.
+    pub fn needs_small_segments(&self, identity: &PublicKey) -> bool {
+        self.stall_counts.get(identity) > Some(&1)
     }
 
     pub fn record_failure(&mut self, identity: &PublicKey) {
@@ -104,14 +128,14 @@ impl Dialer {
     /// retry has been due for longest first.
     pub fn list_unconnected(&self) -> Vec<PublicKey> {
         let mut identities: Vec<_> =
-            self.unconnected.iter().filter(|it| !self.pending.contains_key(it)).copied().collect();
+            self.unconnected.iter().filter(|it| !self.pending.contains(it)).copied().collect();
         identities.sort_by_cached_key(|it| self.attempts.get(it).map(|it| it.retry_at));
         identities
     }
 
     /// Returns true, and counts the dial as pending, if `identity` is to be dialed now.
     pub fn try_start_dial(&mut self, now: Timestamp, identity: PublicKey) -> bool {
-        if !self.unconnected.contains(&identity) || self.pending.contains_key(&identity) {
+        if !self.unconnected.contains(&identity) || self.pending.contains(&identity) {
             return false;
         }
         match self.find_attempts(now, &identity).map(|attempts| attempts.retry_at) {
@@ -122,7 +146,7 @@ impl Dialer {
         }
         let attempts = self.attempts.entry(identity).or_default();
         (attempts.count, attempts.retry_at) = (attempts.count.saturating_add(1), now);
-        self.pending.insert(identity, now);
+        self.pending.insert(identity);
         true
     }
 }

@@ -49,7 +49,11 @@ pub enum Output {
     Dial {
         identity: PublicKey,
         address: String,
+        /// The path seems to drop large packets.
+        uses_small_segments: bool,
     },
+    /// A dial with `uses_small_segments` has connected to this peer.
+    SmallSegmentsUsed(PublicKey),
     /// A dial of this target failed, or the target closed the connection before its first frame.
     /// It is dialed again unless `remove_target` is called.
     TargetUnreachable(PublicKey),

@@ -18,6 +18,7 @@ mod admission;
 mod connection;
 mod connections;
 mod dialer;
+mod health;
 mod interface;
 mod limits;
 mod observer_queue;

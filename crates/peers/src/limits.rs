@@ -65,8 +65,8 @@ pub const EARNED_BYTES_MAX: u64 = 8 * MIB;
 /// wasted. At zero, the link has no forecasts until half of the burst is refilled.
 pub const FORECAST_BURST_BYTES: u64 = 256 * KIB;
 pub const FORECAST_BYTES_PER_S: u64 = 12 * KIB;
-/// Padding in both directions, which each new connection would otherwise repeat. Useful chunks
-/// refill it. At zero, new connections carry none.
+/// Padding in both directions, which each new connection would otherwise repeat. Useful and sent
+/// chunks refill it. At zero, new connections carry none.
 pub const PADDING_BURST_BYTES: u64 = 24 * MIB;
 pub const PADDING_BYTES_PER_S: u64 = 4 * KIB;
 /// An offense costs at least one chunk. At zero, the peer is disconnected and banned.

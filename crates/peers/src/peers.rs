@@ -1,26 +1,24 @@
 //! Joins the rosters, the connections, the accounts and the dialer.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use witness_commitment::PublicKey;
-use witness_primitives::{ConnectionId, FrameClass, PeerKey, SECOND_US, Timestamp};
+use witness_primitives::{
+    ConnectionId, FrameClass, PeerKey, SECOND_US, SocketSample, Timestamp, get_source,
+};
 
 use crate::account::Account;
 use crate::accounts::Accounts;
 use crate::admission::Admission;
-use crate::connection::{Connection, Endpoint, Liveness};
+use crate::connection::{Connection, Endpoint, Liveness, RESUMPTION_READ_US};
 use crate::connections::Connections;
 use crate::dialer::Dialer;
 use crate::*;
 
 /// A longer time between two calls of `handle_timeout` means that this process was paused.
 const PAUSE_US: u64 = SECOND_US / 2;
-/// The dials that a pause of this process caused complete within this time after it.
-const RESUMPTION_US: u64 = 2 * SECOND_US;
-/// While this node is congested, silence counts at this fraction of its length.
-const CONGESTED_SILENCE_DIVISOR: u64 = 8;
 
 /// The peers of one node.
 ///
@@ -45,7 +43,6 @@ pub struct Peers {
     removed_peer: Option<PeerKey>,
     timeout_at: Timestamp,
     resumed_at: Option<Timestamp>,
-    is_congested: bool,
 }
 
 /// Timers, outputs and rosters.
@@ -63,7 +60,6 @@ impl Peers {
             removed_peer: None,
             timeout_at: now,
             resumed_at: None,
-            is_congested: false,
         };
         if config.roster.is_some_and(|file| peers.rosters.insert_roster_file(file)) {
             peers.outputs.push_back(Output::Persist(peers.rosters.get_stored().clone()));
@@ -86,42 +82,41 @@ impl Peers {
         Some(output)
     }
 
-    /// Closes idle connections, and dials the targets that are disconnected or silent.
+    /// Closes idle connections, and dials the targets that are disconnected or broken.
     pub fn handle_timeout(&mut self, now: Timestamp) {
-        self.advance_clock(now);
+        if self.advance_clock(now) >= RESUMPTION_READ_US {
+            self.check_connections(now);
+        }
+        self.dial_targets(now);
+    }
+
+    fn check_connections(&mut self, now: Timestamp) {
         let mut idle_peers = Vec::new();
         for (peer, connection) in self.connections.iter_open_mut() {
-            if connection.is_idle(now) {
+            if connection.health.is_idle(now) {
                 idle_peers.push(peer);
-            } else if connection.detect_silence(now) {
-                self.dialer.set_connected(connection.get_endpoint().identity, false);
+            } else if let Some(is_broken) = connection.update_liveness(now) {
+                let identity = connection.get_endpoint().identity;
+                self.dialer.set_connected(identity, !is_broken);
+                if !is_broken || connection.has_proved_path() {
+                    self.dialer.clear_stalls(&identity);
+                }
+                if is_broken {
+                    self.dialer.record_stall(identity);
+                }
             }
         }
         for peer in idle_peers {
             self.close_connection(peer, CloseReason::IdleTimeout);
         }
-        self.dial_targets(now);
     }
 
-    /// Excludes from every connection's silence the time that this node itself explains.
-    fn advance_clock(&mut self, now: Timestamp) {
-        let elapsed_us = now.saturating_sub(std::mem::replace(&mut self.timeout_at, now));
-        let excluded_us = if elapsed_us > PAUSE_US {
+    /// Returns the time since the last pause of this process.
+    fn advance_clock(&mut self, now: Timestamp) -> u64 {
+        if now > std::mem::replace(&mut self.timeout_at, now) + PAUSE_US {
             self.resumed_at = Some(now);
-            elapsed_us
-        } else if self.is_congested {
-            elapsed_us - elapsed_us / CONGESTED_SILENCE_DIVISOR
-        } else {
-            return;
-        };
-        for (_, connection) in self.connections.iter_open_mut() {
-            connection.exclude_silence(now, excluded_us);
         }
-    }
-
-    /// Says whether frames wait in a queue on this node's own downlink, which explains silence.
-    pub fn set_congested(&mut self, is_congested: bool) {
-        self.is_congested = is_congested;
+        self.resumed_at.map_or(u64::MAX, |resumed_at| now - resumed_at)
     }
 
     pub fn get_rosters(&self) -> &Rosters {
@@ -242,9 +237,8 @@ impl Peers {
     /// evicted. A private node, which has configured peers and is in no roster, has no such targets.
     pub fn add_target(&mut self, now: Timestamp, identity: PublicKey) {
         if self.may_dial(&identity) {
-            let connection =
-                self.find_identity(&identity).and_then(|it| self.connections.get_open(it));
-            let is_connected = connection.is_some_and(|it| it.get_liveness() != Liveness::Silent);
+            let connection = self.find_open(&identity);
+            let is_connected = connection.is_some_and(|it| it.get_liveness() != Liveness::Broken);
             self.dialer.add_target(identity, false, is_connected);
             self.dial_target(now, identity);
         }
@@ -265,10 +259,9 @@ impl Peers {
 
     pub fn handle_dial_failure(&mut self, now: Timestamp, identity: PublicKey) {
         self.dialer.finish_dial(now, &identity);
-        let mut connection =
-            self.find_identity(&identity).and_then(|it| self.connections.get_open_mut(it));
-        connection.iter_mut().for_each(|it| it.record_failed_redial());
-        if connection.is_none_or(|it| it.get_liveness() == Liveness::Silent) {
+        self.dialer.clear_stalls(&identity);
+        let connection = self.find_open(&identity);
+        if connection.is_none_or(|it| it.get_liveness() == Liveness::Broken) {
             self.report_unreachable(identity);
         }
     }
@@ -321,7 +314,12 @@ impl Peers {
     fn dial_target(&mut self, now: Timestamp, identity: PublicKey) {
         if !self.is_banned(now, &identity) && self.dialer.try_start_dial(now, identity) {
             let address = self.find_address(&identity).expect("every target has an address");
-            self.outputs.push_back(Output::Dial { identity, address: address.to_owned() });
+            let uses_small_segments = self.dialer.needs_small_segments(&identity);
+            self.outputs.push_back(Output::Dial {
+                identity,
+                address: address.to_owned(),
+                uses_small_segments,
+            });
         }
     }
 }
@@ -338,20 +336,23 @@ impl Peers {
         is_outbound: bool,
         source: Option<IpAddr>,
     ) -> Option<PeerKey> {
-        self.advance_clock(now);
-        let dialed_at = is_outbound.then(|| self.dialer.finish_dial(now, &identity)).flatten();
+        if is_outbound {
+            self.dialer.finish_dial(now, &identity);
+        }
         let role = self.find_role(&identity);
         if let Err(reason) = self.admit_connection(now, &identity, role, is_outbound, source) {
             self.outputs.push_back(Output::Close { connection: id, reason });
             return None;
         }
-        let old_peer = self.find_identity(&identity);
-        let old = old_peer.and_then(|peer| self.end_connection(peer, Some(CloseReason::Replaced)));
+        if let Some(old_peer) = self.find_identity(&identity) {
+            self.close_connection(old_peer, CloseReason::Replaced);
+        }
         let account = self.accounts.open_account(identity);
         let endpoint = Endpoint { id, identity, role, is_outbound, source, account };
         let mut connection = Connection::new(now, endpoint);
-        if let (Some(old), Some(dialed_at)) = (old, dialed_at) {
-            connection.record_replacement(&old, dialed_at);
+        connection.uses_small_segments = is_outbound && self.dialer.needs_small_segments(&identity);
+        if connection.uses_small_segments {
+            self.outputs.push_back(Output::SmallSegmentsUsed(identity));
         }
         let peer = self.connections.insert_connection(connection);
         self.dialer.set_connected(identity, true);
@@ -377,10 +378,19 @@ impl Peers {
         if self.is_banned(now, identity) {
             return Err(CloseReason::Banned);
         }
-        if let Some(old) = self.find_identity(identity).and_then(|it| self.connections.get_open(it))
-        {
-            let has_resumed = self.resumed_at.is_some_and(|at| now < at + RESUMPTION_US);
-            return old.check_replacement(now, &self.identity, is_outbound, has_resumed);
+        let resumed_us = self.advance_clock(now);
+        if let Some(old) = self.find_open(identity) {
+            // Of two processes that share a key, the one at the identity's address is the original.
+            let Endpoint { source: old_source, is_outbound: was_outbound, .. } =
+                *old.get_endpoint();
+            let is_original = !is_outbound
+                && !was_outbound
+                && self.is_own_source(identity, source)
+                && !self.is_own_source(identity, old_source);
+            return match is_original {
+                true => Ok(()),
+                false => old.check_replacement(now, &self.identity, is_outbound, resumed_us),
+            };
         }
         let evicted = match role {
             PeerRole::Observer => self.admission.reserve_observer_slot(
@@ -398,6 +408,12 @@ impl Peers {
             self.close_connection(peer, CloseReason::ConnectionLimit);
         }
         Ok(())
+    }
+
+    /// Returns true if `source` is the IP address, or its /64 prefix, at which `identity` is dialed.
+    fn is_own_source(&self, identity: &PublicKey, source: Option<IpAddr>) -> bool {
+        let address = self.find_address(identity).and_then(|it| it.parse::<SocketAddr>().ok());
+        address.is_some_and(|address| Some(get_source(address.ip())) == source)
     }
 
     /// Reports that the peer or the driver closed a connection. An unknown `id` is ignored.
@@ -429,6 +445,9 @@ impl Peers {
         self.outputs.extend(reason.map(|reason| Output::Close { connection: id, reason }));
         self.outputs.push_back(Output::Removed(peer));
         self.dialer.set_connected(identity, false);
+        if connection.has_proved_path() && connection.get_liveness() != Liveness::Broken {
+            self.dialer.clear_stalls(&identity);
+        }
         if role == PeerRole::Observer {
             self.accounts.release_account(identity);
         }
@@ -440,11 +459,26 @@ impl Peers {
         let Some(connection) = self.connections.get_open_mut(peer) else { return };
         let Some(liveness) = connection.record_frame(now) else { return };
         let identity = connection.get_endpoint().identity;
-        self.dialer.set_connected(identity, true);
         self.dialer.record_success(&identity);
         if liveness == Liveness::Stable {
             self.dialer.clear_attempts(&identity);
         }
+    }
+
+    pub fn record_sample(&mut self, now: Timestamp, peer: PeerKey, sample: &SocketSample) {
+        if let Some(connection) = self.connections.get_open_mut(peer) {
+            connection.health.record_sample(now, sample);
+        }
+    }
+
+    /// Lists the peers whose connections this node has dialed with small segments.
+    pub fn list_small_segment_peers(&self) -> Vec<PublicKey> {
+        let connections = self.connections.iter_open().filter(|(_, it)| it.uses_small_segments);
+        connections.map(|(_, it)| it.get_endpoint().identity).collect()
+    }
+
+    fn find_open(&self, identity: &PublicKey) -> Option<&Connection> {
+        self.connections.get_open(self.find_identity(identity)?)
     }
 
     /// Returns the key of an open connection.

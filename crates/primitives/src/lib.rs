@@ -7,6 +7,8 @@ mod peer_set;
 mod token_bucket;
 mod visits;
 
+use std::net::{IpAddr, Ipv6Addr};
+
 pub use peer_map::PeerMap;
 pub use peer_set::PeerSet;
 pub use token_bucket::TokenBucket;
@@ -23,6 +25,25 @@ pub const MIB: u64 = 1 << 20;
 /// Names one connection to the driver, which never reuses a value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
+
+/// Returns the source that `address` counts as. One IPv6 host usually controls a whole /64.
+pub fn get_source(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
+    }
+}
+
+/// The kernel's state of one connection. No wait of either process for a core affects it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SocketSample {
+    /// The time since the last byte arrived, also of an incomplete frame.
+    pub receive_idle_us: u64,
+    /// A retransmission timeout has passed, and nothing was acknowledged since.
+    pub is_retransmitting: bool,
+    /// The lowest round trip of the last minutes.
+    pub min_rtt_us: u64,
+}
 
 slotmap::new_key_type! {
     /// Names one admitted connection inside the core. A reconnect gets a new key.

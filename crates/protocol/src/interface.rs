@@ -8,7 +8,7 @@ use witness_wire::Extensions;
 
 use crate::{
     BlockId, ChunkScheme, CloseReason, ConnectionId, Evidence, Message, Node, PeerAddress, Record,
-    Roster, Timestamp, WitnessState,
+    Roster, SocketSample, Timestamp, WitnessState,
 };
 
 /// What a driver runs. [`Node`] implements it; a test can wrap a `Node` to alter its behavior.
@@ -98,6 +98,12 @@ pub enum Event<S: ChunkScheme> {
         identity: PublicKey,
         len: usize,
     },
+    /// The driver samples a socket before its first frame, then with sends at most every 100 ms, and
+    /// before the `Connected` of another connection with the same identity.
+    SocketSampled {
+        connection: ConnectionId,
+        sample: SocketSample,
+    },
     /// The socket is full, and the driver has queued one more chunk. The core sends only
     /// control messages until [`Event::SendUnblocked`].
     SendBlocked {
@@ -139,7 +145,11 @@ pub enum Action<S: ChunkScheme> {
     Dial {
         identity: PublicKey,
         address: String,
+        /// Limit TCP's segments in both directions, because the path seems to drop large packets.
+        uses_small_segments: bool,
     },
+    /// A dial with `uses_small_segments` has connected to this peer.
+    SmallSegmentsUsed(PublicKey),
     Close {
         connection: ConnectionId,
         reason: CloseReason,

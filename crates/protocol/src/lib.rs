@@ -40,7 +40,7 @@ pub use witness_peers::{
     CloseReason, PeerAddress, PeerRole, Roster, RosterError, RosterNode, StoredRosters,
     is_valid_address,
 };
-pub use witness_primitives::{ConnectionId, Timestamp};
+pub use witness_primitives::{ConnectionId, SocketSample, Timestamp};
 pub use witness_roster_exchange::{Authorities, ExchangeConfig, RosterAgreement, sign_roster};
 pub use witness_wire::{self as wire, Blake3Chunks, ChunkScheme, Message};
 

@@ -75,3 +75,15 @@ fn is_undialable(address: SocketAddr) -> bool {
     let host = address.ip().to_canonical();
     host.is_unspecified() || host.is_multicast() || address.port() == 0
 }
+
+/// Describes the connections with `identities` that were dialed with small segments.
+pub(crate) fn describe_small_segments(identities: &[PublicKey]) -> String {
+    let names: Vec<_> = identities.iter().take(3).map(ToString::to_string).collect();
+    format!(
+        "connections stalled twice although their handshakes passed, and now use small packets \
+         ({} in all, with {}): a tunnel or firewall probably drops large ones, so lower the MTU, or run \
+         `sysctl -w net.ipv4.tcp_mtu_probing=1`",
+        identities.len(),
+        names.join(", ")
+    )
+}

@@ -145,6 +145,15 @@ impl<S: ChunkScheme> Transfers<S> {
         self.uplink.wake(now);
     }
 
+    /// A useful chunk of `len` bytes pays for as much padding from its sender.
+    pub fn refund_padding(&mut self, peer: PeerKey, len: u64) {
+        self.outbox.links.refund_padding(peer, len);
+    }
+
+    pub fn record_sample(&mut self, peer: PeerKey, sample: &witness_primitives::SocketSample) {
+        self.outbox.links[peer].set_socket_rtt(sample.min_rtt_us);
+    }
+
     pub fn send_heartbeat(&mut self, now: Timestamp, peer: PeerKey) {
         self.outbox.send_heartbeat(now, peer);
     }
@@ -663,11 +672,6 @@ impl<S: ChunkScheme> Transfers<S> {
     /// Returns true if the peer is not asked for chunks until it answers an overdue request.
     pub fn is_overdue(&self, peer: PeerKey) -> bool {
         self.scheduler.is_overdue(peer)
-    }
-
-    /// Returns true if the frames of most peers wait in a queue on their way here.
-    pub fn is_downlink_congested(&self) -> bool {
-        self.outbox.links.is_downlink_congested()
     }
 
     pub fn probe_link(&self, now: Timestamp) -> LinkProbe {

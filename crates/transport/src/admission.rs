@@ -102,9 +102,8 @@ mod tests {
     }
 
     fn set_peer_count(limiter: &mut HandshakeLimiter, count: u128) {
-        let identities = (0..count).map(|index| {
-            PublicKey([make_hint(index).0; 2].concat().try_into().unwrap())
-        });
+        let identities =
+            (0..count).map(|index| PublicKey([make_hint(index).0; 2].concat().try_into().unwrap()));
         limiter.set_known_peers(START, identities, |it| it.0.first_chunk().copied().map(DialHint));
     }
 

@@ -6,13 +6,15 @@ use std::io::{self, ErrorKind, Read, Write};
 use bytes::{Buf, Bytes};
 use mio::net::TcpStream;
 use witness_commitment::{CHUNK_LEN, RawChunk};
+use witness_primitives::SocketSample;
 use witness_wire::{FRAME_LEN_MAX, FRAME_PREFIX_LEN, Message, RECORD_OVERHEAD_LEN};
 
 use crate::Session;
 use crate::frame::{Frame, FrameReader};
+use crate::monitor::SocketMonitor;
 use crate::record::{RECORD_LEN_MAX, RecordLayer, get_plaintext_len, get_record_len};
 use crate::send_queue::SendQueue;
-use crate::socket::{BbrRestarter, ReceiveBuffer};
+use crate::socket::ReceiveBuffer;
 use crate::takeover::take_over_stream;
 
 /// Chunks per write while the socket takes everything.
@@ -44,7 +46,7 @@ pub struct Connection {
     /// Bytes read from the socket that no complete frame accounts for.
     unframed_len: usize,
     send_queue: SendQueue,
-    bbr_restarter: BbrRestarter,
+    monitor: SocketMonitor,
     receive_buffer: ReceiveBuffer,
     is_readable: bool,
     /// The peer has closed. No further readiness event comes, so reads go on until the end.
@@ -58,7 +60,7 @@ impl Connection {
         let takeover = take_over_stream(session.stream)?;
         let socket = takeover.socket;
         Ok(Self {
-            bbr_restarter: session.bbr_restarter,
+            monitor: session.monitor,
             receive_buffer: session.receive_buffer,
             socket: TcpStream::from_std(socket.into_std()?),
             records: takeover.records,
@@ -101,7 +103,18 @@ impl Connection {
 
     /// Follows a path that has become much longer than at the handshake, or is short again.
     pub fn select_congestion_control(&mut self, is_lengthened: bool) {
-        self.bbr_restarter.handle_path_change((&self.socket).into(), is_lengthened);
+        self.monitor.bbr_restarter.handle_path_change((&self.socket).into(), is_lengthened);
+    }
+
+    /// Call it before each message, because it also restarts BBR. Unless `is_forced`, it returns a
+    /// sample only every 100 ms.
+    pub fn sample_socket(&mut self, is_forced: bool) -> Option<SocketSample> {
+        self.monitor.take_sample((&self.socket).into(), is_forced)
+    }
+
+    /// Makes the close a reset, which unlike a FIN does not wait behind retransmissions.
+    pub fn reset_on_close(&self) -> io::Result<()> {
+        socket2::SockRef::from(&self.socket).set_linger(Some(std::time::Duration::ZERO))
     }
 
     /// Reads up to `read_len_max` bytes in one call, and passes on each frame that is now complete.
@@ -200,7 +213,6 @@ impl Connection {
 
     /// Queues `message`, and writes at once if a full batch is queued.
     pub fn queue_message(&mut self, message: &Message<RawChunk>) -> io::Result<()> {
-        self.bbr_restarter.restart_if_due((&self.socket).into());
         self.send_queue.push_message(message);
         if self.get_queued_len() >= BATCH_CHUNKS_MAX * CHUNK_LEN {
             self.write_queued_frames()?;

@@ -103,10 +103,18 @@ impl<Host: ConnectorHost> Connector<Host> {
     }
 
     /// Starts a dial, which ends in the host's `add_connection` or `report_failed_dial`.
-    pub fn start_dial(self: &Arc<Self>, identity: PublicKey, address: String) {
+    pub fn start_dial(
+        self: &Arc<Self>,
+        identity: PublicKey,
+        address: String,
+        uses_small_segments: bool,
+    ) {
         let connector = self.clone();
         self.runtime.spawn(async move {
-            let session = connector.endpoint.dial(&address, identity).await;
+            let session = connector
+                .endpoint
+                .dial_with_segments(&address, identity, uses_small_segments)
+                .await;
             connector.dial_results.record_dial(identity, &address, session.as_ref().err());
             if let Err(error) = connector.hand_over_session(session, true).await {
                 log_handshake_error(&address, &error);

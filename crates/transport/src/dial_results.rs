@@ -63,7 +63,10 @@ impl DialResults {
         let Dial { address, ended_at, failure, refusal_count } = dials.get(peer)?;
         let age = now.saturating_duration_since(*ended_at);
         let advice = match *refusal_count > 1 && age < REFUSAL_LIFETIME {
-            true => "; if this persists, the peer does not admit this node's identity",
+            true => {
+                "; if this persists, the peer does not admit this node's identity, or is \
+                     connected to another process that shares identity_key_file"
+            }
             false => "",
         };
         Some(format!("{address}: {} ({} s ago){advice}", failure.as_ref()?, age.as_secs()))

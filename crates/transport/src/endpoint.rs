@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
@@ -18,8 +19,9 @@ use witness_commitment::{ChainId, PublicKey, SecretKey};
 
 use crate::dial_hint::{DialHint, HintKey};
 use crate::limited_stream::{LimitedStream, limit_stream, remove_limit};
+use crate::monitor::{SocketMonitor, get_tcp_info};
 use crate::resolver::{RETRY_INTERVAL, Resolver};
-use crate::socket::{BbrRestarter, SocketOptions, get_rtt};
+use crate::socket::{SMALL_SEGMENT_BYTES, SocketOptions};
 use crate::takeover::{TlsAcceptor, TlsConnector};
 use crate::{Session, tls};
 
@@ -29,7 +31,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// For name resolution, and again for the TLS handshake.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The head start of each address of a name over the next (RFC 8305, section 5).
+/// The head start of each address of a name over the next (RFC 8305, section 5), and of each SYN
+/// over the next, so that the end of an outage is noticed within this time.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
 const MISMATCH_PROTOCOL: &[u8] = b"witness-relay-mismatch";
@@ -134,9 +137,19 @@ impl Endpoint {
         address: &str,
         expected: PublicKey,
     ) -> Result<Session, HandshakeError> {
+        self.dial_with_segments(address, expected, false).await
+    }
+
+    /// With `uses_small_segments`, both ends send packets that fit any tunnel.
+    pub(crate) async fn dial_with_segments(
+        &self,
+        address: &str,
+        expected: PublicKey,
+        uses_small_segments: bool,
+    ) -> Result<Session, HandshakeError> {
         let resolved = timeout(HANDSHAKE_TIMEOUT, self.resolver.resolve_name(address)).await;
         let resolved = resolved.map_err(|_| HandshakeError::Timeout("name resolution"))??;
-        let result = self.dial_any_address(resolved, expected).await;
+        let result = self.dial_any_address(resolved, expected, uses_small_segments).await;
         match &result {
             Ok(session) => self.resolver.prefer_address(address, session.address),
             Err(_) => _ = self.resolver.refresh_name(address, RETRY_INTERVAL),
@@ -149,11 +162,13 @@ impl Endpoint {
         &self,
         addresses: Vec<SocketAddr>,
         expected: PublicKey,
+        uses_small_segments: bool,
     ) -> Result<Session, HandshakeError> {
         let (mut addresses, mut attempts) = (addresses.into_iter(), FuturesUnordered::new());
         let mut error: HandshakeError = io::Error::other("the host name has no address").into();
         loop {
-            attempts.extend(addresses.next().map(|address| self.dial_address(address, expected)));
+            let address = addresses.next();
+            attempts.extend(address.map(|it| self.dial_address(it, expected, uses_small_segments)));
             match timeout(ATTEMPT_DELAY, attempts.next()).await {
                 Ok(Some(Ok(session))) => return Ok(session),
                 Ok(Some(Err(new_error))) if !error.is_configuration_error() => error = new_error,
@@ -163,12 +178,33 @@ impl Endpoint {
         }
     }
 
+    /// Races sockets, because the kernel repeats a SYN only after a second.
+    async fn connect_socket(
+        &self,
+        address: SocketAddr,
+        uses_small_segments: bool,
+    ) -> io::Result<TcpStream> {
+        let mut attempts = FuturesUnordered::new();
+        loop {
+            let socket = self.socket_options.create_socket(address)?;
+            if uses_small_segments {
+                // The SYN announces it, so it also limits what the peer sends (tcp(7)).
+                SockRef::from(&socket).set_tcp_mss(SMALL_SEGMENT_BYTES)?;
+            }
+            attempts.push(socket.connect(address));
+            if let Ok(Some(result)) = timeout(ATTEMPT_DELAY, attempts.next()).await {
+                return result;
+            }
+        }
+    }
+
     async fn dial_address(
         &self,
         address: SocketAddr,
         expected: PublicKey,
+        uses_small_segments: bool,
     ) -> Result<Session, HandshakeError> {
-        let connect = self.socket_options.create_socket(address)?.connect(address);
+        let connect = self.connect_socket(address, uses_small_segments);
         let stream = timeout(CONNECT_TIMEOUT, connect).await;
         let stream = stream.map_err(|_| HandshakeError::Timeout("the TCP connect"))??;
         let hint = self.hint_key.compute_outbound_hint(&expected);
@@ -215,15 +251,16 @@ impl Endpoint {
             let remote = String::from_utf8_lossy(&remote).into_owned();
             return Err(HandshakeError::Mismatch { identity, local: self.hello.clone(), remote });
         }
-        let (address, rtt) = (socket.peer_addr()?, get_rtt(socket)?);
+        // Unlike a timer around the handshake, it excludes the time that a process waits for a core.
+        let rtt = Duration::from_micros(get_tcp_info(socket)?.tcpi_rtt.into());
+        let address = socket.peer_addr()?;
         let mut options = self.socket_options.clone();
         if self.private_peers.contains(&identity) {
             options.use_mesh_bbr();
         }
-        options.set_congestion_control(socket, rtt);
-        let bbr_restarter = BbrRestarter::new(socket.into(), &options, rtt);
+        let monitor = SocketMonitor::new(options.select_congestion_control(socket.into(), rtt));
         let receive_buffer = options.get_receive_buffer();
-        Ok(Session { stream, identity, address, rtt, excess_len, bbr_restarter, receive_buffer })
+        Ok(Session { stream, identity, address, rtt, excess_len, monitor, receive_buffer })
     }
 }
 

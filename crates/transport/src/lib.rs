@@ -30,6 +30,7 @@
 
 mod accept;
 mod admission;
+mod bbr;
 mod connection;
 #[cfg(test)]
 mod connection_tests;
@@ -39,6 +40,7 @@ mod dial_results;
 mod endpoint;
 mod frame;
 mod limited_stream;
+mod monitor;
 mod rate_limited_log;
 pub mod record;
 mod resolver;

@@ -26,7 +26,7 @@ pub struct Session {
     pub rtt: Duration,
     /// What the handshake read beyond its usual length. Frames may account for it.
     pub(crate) excess_len: usize,
-    pub(crate) bbr_restarter: crate::socket::BbrRestarter,
+    pub(crate) monitor: crate::monitor::SocketMonitor,
     pub(crate) receive_buffer: crate::socket::ReceiveBuffer,
 }
 

@@ -2,11 +2,12 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::{AsFd, AsRawFd};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use socket2::SockRef;
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpSocket};
+
+use crate::bbr::BbrRestarter;
 
 /// Holds one round trip of a long path at a tenth of a 1 Gbit/s link, with room for a burst.
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
@@ -32,12 +33,8 @@ const BBR_RESTART_INTERVAL: Duration = Duration::from_secs(1);
 /// its startup phase, BBR would follow that by only a quarter in eight round trips.
 const MESH_BBR_RESTART_INTERVAL: Duration = Duration::from_millis(100);
 
-/// How often a connection that uses BBR compares its round trip with the kernel's minimum.
-const RTT_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
-/// BBR's window is this multiple of rate times minimum round trip, so it shrinks on a longer path.
-const BBR_WINDOW_GAIN: u32 = 2;
-/// A longer round trip that lasts this long is a new path, and not the queue of one block.
-const STALE_RTT_DURATION: Duration = Duration::from_secs(1);
+/// The payload that fits the smallest MTU of IPv6, 1,280 bytes, which tunnels are built to carry.
+pub(crate) const SMALL_SEGMENT_BYTES: u32 = 1200;
 
 /// Room for every node of a large roster to dial at once. The kernel caps it at `somaxconn`.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -147,7 +144,7 @@ impl SocketOptions {
             options.set_send_buffer_size(self.buffer_bytes)?;
         }
         // A socket that starts with a system default of BBR keeps its pacing timer after a switch.
-        self.set_congestion_control(&socket, Duration::ZERO);
+        self.set_congestion_control(&options, Duration::ZERO);
         options.set_tcp_nodelay(true)?;
         options.set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
         // Also on a dialing socket: its ephemeral port must not keep a restarting node from binding.
@@ -163,11 +160,17 @@ impl SocketOptions {
     }
 
     /// Selects the configured congestion control, or else the better one for a path with `rtt`.
-    pub(crate) fn set_congestion_control(&self, socket: &impl AsFd, rtt: Duration) {
+    pub(crate) fn select_congestion_control(&self, socket: SockRef, rtt: Duration) -> BbrRestarter {
+        self.set_congestion_control(&socket, rtt);
+        let has_short_path_default = self.congestion_control.is_none() && rtt < self.bbr_rtt_min;
+        BbrRestarter::new(socket, self.bbr_restart_interval, has_short_path_default)
+    }
+
+    fn set_congestion_control(&self, socket: &SockRef, rtt: Duration) {
         let default = if rtt >= self.bbr_rtt_min { "bbr" } else { "cubic" };
         let name = self.congestion_control.as_deref().unwrap_or(default);
         // `probe` has already reported a refusal.
-        let _ = SockRef::from(socket).set_tcp_congestion(name.as_bytes());
+        let _ = socket.set_tcp_congestion(name.as_bytes());
     }
 }
 
@@ -193,121 +196,6 @@ impl ReceiveBuffer {
     }
 }
 
-/// Restarts BBR on a connection at intervals, because its steady state does not suit bursts.
-///
-/// Every 10 s BBR cuts the window to four packets for 200 ms plus a round trip, which among a
-/// thousand long paths delays almost every block. It also paces at the rate that the connection
-/// last achieved, which is a small share of the link. Neither is needed here: every path drains
-/// between blocks, and the core paces the whole uplink by queueing delay. Selecting the algorithm
-/// anew resets both and keeps the window (`tcp_reinit_congestion_control`, `bbr_init`).
-///
-/// A restart takes its minimum round trip from the socket, which keeps that for 300 s
-/// (`tcp_min_rtt_wlen`). While the path is much longer, BBR's window would shrink to a few packets.
-/// Each restart then ends in CUBIC, which begins in slow start because `bbr_init` resets `ssthresh`.
-/// That also holds if BBR is configured, which would otherwise need 10 s to measure the new path.
-#[derive(Debug)]
-pub(crate) struct BbrRestarter {
-    /// `None` if the connection uses another algorithm, or the kernel has refused a restart.
-    restart_at: Option<Instant>,
-    interval: Duration,
-    /// The connection began with CUBIC only because its path was short.
-    has_short_path_default: bool,
-    sample_at: Instant,
-    /// Since when every sample has been too long for the kernel's minimum round trip.
-    long_rtt_since: Option<Instant>,
-    is_min_rtt_stale: bool,
-}
-
-impl BbrRestarter {
-    pub(crate) fn new(socket: SockRef, options: &SocketOptions, rtt: Duration) -> Self {
-        let interval = options.bbr_restart_interval;
-        // The name is padded with zeros. A variant such as `bbr2` must not be replaced.
-        let uses_bbr = socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr\0"));
-        Self {
-            restart_at: uses_bbr.then(|| Instant::now() + interval),
-            interval,
-            has_short_path_default: options.congestion_control.is_none()
-                && rtt < options.bbr_rtt_min,
-            sample_at: Instant::now(),
-            long_rtt_since: None,
-            is_min_rtt_stale: false,
-        }
-    }
-
-    /// CUBIC leaves slow start for good at the window of a short path, and would need many seconds
-    /// to fill a longer one.
-    pub(crate) fn handle_path_change(&mut self, socket: SockRef, is_lengthened: bool) {
-        if is_lengthened && (self.has_short_path_default || self.restart_at.is_some()) {
-            // The core has ruled out a queue, so the next sample decides at once.
-            let now = Instant::now();
-            (self.restart_at, self.sample_at, self.is_min_rtt_stale) = (Some(now), now, true);
-            self.restart_if_due(SockRef::from(&*socket));
-        }
-        // A refused restart may have left Reno selected.
-        if self.has_short_path_default && (!is_lengthened || self.restart_at.is_none()) {
-            self.restart_at = None;
-            // `SocketOptions::probe` has already reported a refusal.
-            let _ = socket.set_tcp_congestion(b"cubic");
-        }
-    }
-
-    /// A refusal, by `tcp_allowed_congestion_control` or a route's `congctl lock`, only costs speed.
-    pub(crate) fn restart_if_due(&mut self, socket: SockRef) {
-        let now = Instant::now();
-        if self.restart_at.is_some()
-            && now >= self.sample_at
-            && let Ok(info) = get_tcp_info(&*socket)
-        {
-            self.record_rtt(now, info.tcpi_rtt, info.tcpi_min_rtt);
-        }
-        if self.restart_at.is_some_and(|restart_at| now >= restart_at) {
-            let mut names = self.list_restart_algorithms().iter();
-            let result = names.try_for_each(|name| socket.set_tcp_congestion(name.as_bytes()));
-            self.restart_at = result.is_ok().then(|| now + self.interval);
-        }
-    }
-
-    /// Makes a restart due if the sample changes whether `min_rtt_us` is stale.
-    fn record_rtt(&mut self, now: Instant, rtt_us: u32, min_rtt_us: u32) {
-        self.sample_at = now + RTT_SAMPLE_INTERVAL;
-        let is_long = rtt_us > min_rtt_us.saturating_mul(BBR_WINDOW_GAIN);
-        self.long_rtt_since = is_long.then(|| self.long_rtt_since.unwrap_or(now));
-        let is_stale = (self.long_rtt_since)
-            .is_some_and(|since| self.is_min_rtt_stale || now >= since + STALE_RTT_DURATION);
-        if std::mem::replace(&mut self.is_min_rtt_stale, is_stale) != is_stale {
-            self.restart_at = Some(now);
-        }
-    }
-
-    /// Lists the algorithms that a restart selects in turn. Selecting the current one does nothing.
-    fn list_restart_algorithms(&self) -> &'static [&'static str] {
-        match self.is_min_rtt_stale {
-            false => &["reno", "bbr"],
-            true => &["reno", "bbr", "cubic"],
-        }
-    }
-}
-
-/// Returns the kernel's smoothed round-trip time. Unlike a timer around the handshake, it excludes
-/// the time that either process waits for a core.
-pub(crate) fn get_rtt(stream: &TcpStream) -> io::Result<Duration> {
-    Ok(Duration::from_micros(get_tcp_info(stream)?.tcpi_rtt.into()))
-}
-
-fn get_tcp_info(socket: &impl AsRawFd) -> io::Result<libc::tcp_info> {
-    let mut info = std::mem::MaybeUninit::<libc::tcp_info>::zeroed();
-    let mut info_len = size_of::<libc::tcp_info>() as libc::socklen_t;
-    // SAFETY: the kernel writes at most `info_len` bytes to `info`, which has that size, and
-    // `tcp_info` consists of integers, so zeroed or partly overwritten memory is a valid value.
-    unsafe {
-        let (fd, output) = (socket.as_raw_fd(), info.as_mut_ptr().cast());
-        if libc::getsockopt(fd, libc::IPPROTO_TCP, libc::TCP_INFO, output, &mut info_len) != 0 {
-            return Err(io::Error::last_os_error());
-        }
-        Ok(info.assume_init())
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -326,80 +214,5 @@ mod tests {
         assert_eq!(measure_sizes(None), [default_bytes; 2]);
         // Both sizes are below the default `rmem_max`, and Linux reports twice the granted size.
         assert_eq!(measure_sizes(Some(192 << 10)), [256 << 10, 384 << 10]);
-    }
-
-    #[test]
-    fn lengthened_path_gets_the_congestion_control_of_a_long_one() {
-        for configured in [None, Some("reno".to_owned())] {
-            let options = SocketOptions::probe(configured).unwrap();
-            let [short, long] = [Duration::ZERO, BBR_RTT_MIN].map(|rtt| {
-                let socket = options.create_socket(([127, 0, 0, 1], 0).into()).unwrap();
-                options.set_congestion_control(&socket, rtt);
-                socket
-            });
-            let get_algorithm = |socket| SockRef::from(socket).tcp_congestion().unwrap();
-            let expected = [get_algorithm(&long), get_algorithm(&short)];
-            let mut restarter = BbrRestarter::new((&short).into(), &options, Duration::ZERO);
-            let actual = [true, false].map(|is_lengthened| {
-                restarter.handle_path_change((&short).into(), is_lengthened);
-                get_algorithm(&short)
-            });
-            assert_eq!((actual, restarter.restart_at), (expected, None));
-        }
-    }
-
-    #[test]
-    fn restart_avoids_bbr_while_the_minimum_round_trip_is_stale() {
-        let stale = &["reno", "bbr", "cubic"][..];
-        for configured in [None, Some("bbr")] {
-            let options = SocketOptions::probe(configured.map(str::to_owned)).unwrap();
-            let socket = options.create_socket(([127, 0, 0, 1], 0).into()).unwrap();
-            let mut restarter = BbrRestarter::new((&socket).into(), &options, BBR_RTT_MIN);
-            let (started_at, fresh) = (Instant::now(), &["reno", "bbr"][..]);
-            // The queue of one block, then a longer path, and then the end of the kernel's window.
-            for (time_ms, rtt_us, min_rtt_us, expected) in [
-                (0, 25_000, 2000, fresh),
-                (600, 25_000, 2000, fresh),
-                (700, 3000, 2000, fresh),
-                (2000, 25_000, 2000, fresh),
-                (3000, 25_000, 2000, stale),
-                (302_000, 25_000, 25_000, fresh),
-            ] {
-                let now = started_at + Duration::from_millis(time_ms);
-                restarter.record_rtt(now, rtt_us, min_rtt_us);
-                assert_eq!(restarter.list_restart_algorithms(), expected, "at {time_ms} ms");
-                assert_eq!(restarter.restart_at == Some(now), time_ms >= 3000, "at {time_ms} ms");
-            }
-        }
-    }
-
-    #[test]
-    fn connection_stops_using_a_stale_minimum_round_trip_within_one_block_interval() {
-        for configured in [None, Some("bbr")] {
-            let options = SocketOptions::probe(configured.map(str::to_owned)).unwrap();
-            let socket = options.create_socket(([127, 0, 0, 1], 0).into()).unwrap();
-            let mut restarter = BbrRestarter::new((&socket).into(), &options, BBR_RTT_MIN);
-            let started_at = Instant::now();
-            for time_ms in (0..=2000).step_by(100) {
-                restarter.record_rtt(started_at + Duration::from_millis(time_ms), 25_000, 2000);
-            }
-            assert!(restarter.is_min_rtt_stale);
-            assert!(
-                restarter.list_restart_algorithms().last().is_some_and(|name| *name != "bbr"),
-                "the stale minimum stays in use with congestion_control {}",
-                configured.unwrap_or("auto")
-            );
-        }
-    }
-
-    #[test]
-    fn stops_restarting_bbr_after_a_refusal() {
-        // A UDP socket refuses every TCP option, whatever the privileges of this process.
-        let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
-        let options = SocketOptions::probe(None).unwrap();
-        let mut restarter = BbrRestarter::new((&socket).into(), &options, BBR_RTT_MIN);
-        restarter.restart_at = Some(Instant::now());
-        restarter.restart_if_due((&socket).into());
-        assert_eq!(restarter.restart_at, None);
     }
 }

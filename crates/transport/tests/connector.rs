@@ -99,7 +99,7 @@ async fn read_messages(connection: &mut Connection) -> Vec<Message<RawChunk>> {
 #[tokio::test]
 async fn dial_gives_both_hosts_an_authenticated_connection() {
     let (mut dialer, mut acceptor) = (Node::start(1), Node::start(2));
-    dialer.connector.start_dial(get_identity(2), acceptor.address.clone());
+    dialer.connector.start_dial(get_identity(2), acceptor.address.clone(), false);
     let mut outbound = dialer.receive_connection((get_identity(2), true)).await;
     let mut inbound = acceptor.receive_connection((get_identity(1), false)).await;
 
@@ -119,7 +119,7 @@ async fn dial_of_another_identity_fails_and_names_both() {
         dialer.connector.get_dial_results().describe_failure(std::time::Instant::now(), &expected),
         None
     );
-    dialer.connector.start_dial(expected, acceptor.address.clone());
+    dialer.connector.start_dial(expected, acceptor.address.clone(), false);
     assert!(matches!(dialer.receive_report().await, Report::DialFailed(it) if it == expected));
     let description = dialer
         .connector

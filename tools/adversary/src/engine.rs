@@ -292,7 +292,8 @@ impl<S: TamperScheme> Engine<S> for FaultyEngine<S> {
                 self.alter_action(now, action);
             } else if let Some(identity) = self.connections.pop_redial(now) {
                 if let Some(address) = self.find_address(identity) {
-                    self.alter_action(now, Action::Dial { identity, address });
+                    let dial = Action::Dial { identity, address, uses_small_segments: false };
+                    self.alter_action(now, dial);
                 }
             } else {
                 self.continue_flood(now);

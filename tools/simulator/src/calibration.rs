@@ -43,6 +43,10 @@ pub const RETRANSMISSION_MARGIN: Nanos = 200 * MILLISECOND;
 pub const RETRANSMISSION_TIMEOUT_MAX: Nanos = 120 * SECOND;
 /// The daemon's limit for the TCP handshake. It ends before the kernel retransmits a lost SYN.
 pub const CONNECT_TIMEOUT: Nanos = SECOND;
+/// The daemon sends another SYN after this time.
+pub const SYN_INTERVAL: Nanos = 250 * MILLISECOND;
+/// The daemon's shortest time between two samples of a socket.
+pub const SOCKET_SAMPLE_INTERVAL: Nanos = 100 * MILLISECOND;
 /// The daemon's limit for the TLS and hello handshakes.
 pub const HANDSHAKE_TIMEOUT: Nanos = 5 * SECOND;
 pub const HANDSHAKE_MESSAGE_BYTES: u32 = 600;

@@ -70,6 +70,21 @@ fn silent_connection_gives_way_to_a_new_one() {
 }
 
 #[test]
+fn process_at_the_roster_address_displaces_a_clone_and_is_not_displaced() {
+    for (address, original) in [("192.0.2.1:7400", "192.0.2.1"), ("[2001:db8::7]:1", "2001:db8::")]
+    {
+        let mut roster = build_roster(1, 0, 0..2);
+        roster.nodes[1].address = address.to_owned();
+        let mut host = Host::start(PeersConfig { roster: Some(roster.into()), ..build_config(2) });
+        let results = ["192.0.2.9", "192.0.2.8", original, "192.0.2.9", original].map(|source| {
+            host.run_for(5 * SECOND_US);
+            host.add_connection_from(get_identity(1), false, source.parse().ok()).is_ok()
+        });
+        assert_eq!(results, [true, false, true, false, false]);
+    }
+}
+
+#[test]
 fn idle_connection_is_closed() {
     let mut host = Host::start(build_config(2));
     let peer = host.accept_node(1).unwrap();

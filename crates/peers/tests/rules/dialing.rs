@@ -111,16 +111,105 @@ fn connection_that_resumes_during_the_dial_is_kept() {
 }
 
 #[test]
-fn replacements_slow_down_only_on_a_path_that_works() {
-    for (dial_duration_us, expected_s) in [(0, [2, 4, 8]), (SECOND_US, [2, 2, 2])] {
+fn replacements_never_slow_down() {
+    for dial_duration_us in [0, SECOND_US] {
         let (mut host, _) = start_connected();
-        let silences_s = [(); 3].map(|()| {
-            let silence_us = measure_redial_silence_us(&mut host);
+        for _ in 0..5 {
+            assert_eq!(measure_redial_silence_us(&mut host), 2 * SECOND_US);
             host.run_silently(dial_duration_us);
             host.add_connection(get_identity(1), true).unwrap();
-            silence_us / SECOND_US
-        });
-        assert_eq!(silences_s, expected_s);
+        }
+    }
+}
+
+#[test]
+fn connection_that_receives_parts_of_a_frame_is_kept() {
+    let (mut host, peer) = start_connected();
+    for _ in 0..20 {
+        host.run_silently(SECOND_US);
+        let sample = SocketSample { receive_idle_us: SECOND_US / 2, ..SocketSample::default() };
+        host.peers.record_sample(host.now, peer, &sample);
+    }
+    assert_eq!(host.take_outputs(), []);
+}
+
+fn set_retransmitting(host: &mut Host, peer: PeerKey, is_retransmitting: bool) {
+    let sample = SocketSample { is_retransmitting, receive_idle_us: u64::MAX, min_rtt_us: 0 };
+    host.peers.record_sample(host.now, peer, &sample);
+}
+
+#[test]
+fn connection_that_only_receives_is_replaced_unless_its_retransmission_succeeds() {
+    for has_recovered in [false, true] {
+        let (mut host, old) = start_connected();
+        set_retransmitting(&mut host, old, true);
+        host.run_for(2 * SECOND_US - TICK_US);
+        assert_eq!(host.take_dials(), []);
+        host.run_for(TICK_US);
+        assert_eq!(host.take_dials(), [get_identity(1)]);
+        set_retransmitting(&mut host, old, !has_recovered);
+        assert_eq!(host.add_connection(get_identity(1), true).is_err(), has_recovered);
+        host.run_for(TICK_US);
+        assert_eq!(host.answer_dials(5 * SECOND_US, |_| true), 0);
+    }
+}
+
+#[test]
+fn acceptor_that_retransmits_accepts_a_replacement() {
+    let mut host = Host::start(build_config(2));
+    let old = host.accept_node(1).unwrap();
+    host.run_for(5 * SECOND_US);
+    assert_eq!(host.accept_node(1), Err(CloseReason::Duplicate));
+    set_retransmitting(&mut host, old, true);
+    assert_ne!(host.accept_node(1).unwrap(), old);
+}
+
+#[test]
+fn suspended_host_redials_as_soon_as_it_has_read_its_sockets() {
+    let (mut host, _) = start_connected();
+    host.now += 8 * SECOND_US;
+    assert!(measure_redial_silence_us(&mut host) <= SECOND_US / 4);
+}
+
+#[test]
+fn dial_that_has_timed_out_is_repeated_at_once() {
+    let mut host = start_with_targets(1);
+    for _ in 0..8 {
+        assert_eq!(host.take_dials(), [get_identity(1)]);
+        host.run_silently(SECOND_US);
+        host.peers.handle_dial_failure(host.now, get_identity(1));
+        host.run_silently(TICK_US);
+    }
+}
+
+/// Lets the connection work for `working_us` and then stall. Returns whether the dial that replaces
+/// it, after `failure_count` failed ones, uses small segments.
+fn replace_connection(host: &mut Host, working_us: u64, failure_count: usize) -> bool {
+    host.run_for(working_us);
+    host.run_silently(2 * SECOND_US);
+    for _ in 0..failure_count {
+        assert_eq!(host.take_dials().len(), 1);
+        host.peers.handle_dial_failure(host.now, get_identity(1));
+        host.take_outputs();
+        host.run_silently(SECOND_US);
+    }
+    let [Output::Dial { uses_small_segments, .. }] = host.take_outputs()[..] else {
+        panic!("expected one dial");
+    };
+    host.add_connection(get_identity(1), true).unwrap();
+    let is_reported = host.take_outputs().contains(&Output::SmallSegmentsUsed(get_identity(1)));
+    assert_eq!(is_reported, uses_small_segments);
+    assert_eq!(host.peers.list_small_segment_peers().len(), usize::from(uses_small_segments));
+    uses_small_segments
+}
+
+#[test]
+fn only_a_replacement_that_stalls_at_once_on_a_reachable_path_leads_to_small_segments() {
+    for (working_s, failure_count, expected) in [(1, 0, true), (4, 0, false), (1, 1, false)] {
+        let (mut host, _) = start_connected();
+        assert!(!replace_connection(&mut host, 0, 0));
+        assert_eq!(replace_connection(&mut host, working_s * SECOND_US, failure_count), expected);
+        assert!(!replace_connection(&mut host, 10 * SECOND_US, 0));
     }
 }
 
@@ -134,11 +223,7 @@ fn own_pause_is_no_silence() {
 }
 
 #[test]
-fn own_congestion_and_paused_reads_delay_the_redial() {
-    let (mut host, _) = start_connected();
-    host.peers.set_congested(true);
-    assert_eq!(measure_redial_silence_us(&mut host), 16 * SECOND_US);
-
+fn paused_reads_delay_the_redial() {
     let (mut host, peer) = start_connected();
     host.peers.charge_frame(host.now, peer, 3 * MIB, FrameClass::Useless);
     let pause_us = host.take_pause_end().unwrap() - host.now;

@@ -308,6 +308,7 @@ impl<S: ChunkScheme> Node<S> {
         self.counters.chunk_bytes_received += len;
         if *class == FrameClass::Useful {
             self.peers.record_useful_chunk(now, peer, len);
+            self.transfers.refund_padding(peer, len);
             self.timelines.record_chunk(now, &id, self.peers.get_identity(peer), len);
         } else {
             self.counters.duplicate_bytes_received += len;
@@ -349,7 +350,6 @@ impl<S: ChunkScheme> Node<S> {
         self.transfers.handle_tick(now, &self.store);
         if now >= self.next_maintenance_at {
             self.next_maintenance_at = now + MAINTENANCE_US;
-            self.peers.set_congested(self.transfers.is_downlink_congested());
             self.peers.handle_timeout(now);
             self.roster_exchange.handle_timeout(now, &mut self.peers);
             self.store.handle_timeout(now);
@@ -427,6 +427,13 @@ impl<S: ChunkScheme> Engine<S> for Node<S> {
             }
             Event::BytesDiscarded { identity, len } => {
                 self.peers.charge_discarded(now, &identity, len as u64)
+            }
+            Event::SocketSampled { connection, sample } => {
+                if let Some(peer) = self.peers.find_connection(connection) {
+                    self.peers.record_sample(now, peer, &sample);
+                    self.transfers.record_sample(peer, &sample);
+                }
+                return;
             }
             Event::SendBlocked { connection } | Event::SendUnblocked { connection } => {
                 if let Some(peer) = self.peers.find_connection(connection) {

@@ -24,8 +24,11 @@ impl<S: ChunkScheme> Node<S> {
     pub(super) fn route_peer_outputs(&mut self, now: Timestamp) {
         while let Some(output) = self.peers.poll_output() {
             match output {
-                PeersOutput::Dial { identity, address } => {
-                    self.actions.push_back(Action::Dial { identity, address })
+                PeersOutput::Dial { identity, address, uses_small_segments } => {
+                    self.actions.push_back(Action::Dial { identity, address, uses_small_segments })
+                }
+                PeersOutput::SmallSegmentsUsed(identity) => {
+                    self.actions.push_back(Action::SmallSegmentsUsed(identity))
                 }
                 PeersOutput::Close { connection, reason } => {
                     self.actions.push_back(Action::Close { connection, reason })

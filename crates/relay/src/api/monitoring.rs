@@ -19,7 +19,7 @@ use witness_protocol::{
 use super::extract::{Path, Query};
 use super::signing_status::find_record_refusal;
 use super::{Api, ApiError, ApiState, Cause, run_blocking};
-use crate::config_warnings::check_membership;
+use crate::config_warnings::{check_membership, describe_small_segments};
 use crate::driver::Command;
 use crate::engine_handle::RelayNode;
 use crate::metrics::{METRICS_CONTENT_TYPE, Snapshot};
@@ -208,6 +208,8 @@ fn list_warnings(api: &Api, status: &NodeStatus, refusal: Option<String>) -> Vec
         api.relay.engine.query_node(|node| node.describe_rosters()),
         status,
     ));
+    let identities = api.relay.engine.query_node(|node| node.list_small_segment_peers());
+    warnings.extend((!identities.is_empty()).then(|| describe_small_segments(&identities)));
     let is_whole_network = |node: &RelayNode| {
         let config = node.get_config();
         config.is_standalone

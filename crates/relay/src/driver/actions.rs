@@ -6,11 +6,14 @@ use std::time::Duration;
 use tracing::{debug, info};
 use witness_client::types::{RelayEvent, StateChange, WitnessState};
 use witness_commitment::{Commitment, RawChunk};
-use witness_protocol::{Action, Blake3Chunks, BlockId, CloseReason, ConnectionId, Message, Record};
+use witness_protocol::{
+    Action, Blake3Chunks, BlockId, CloseReason, ConnectionId, Event, Message, Record,
+};
 use witness_transport::warn_about_peer;
 
 use super::{Driver, READ_BYTES_AFTER_PAUSE};
 use crate::api::{Interest, describe_commitment};
+use crate::config_warnings::describe_small_segments;
 
 /// Actions in one round beyond those already queued, so that a long transfer to a fast peer does
 /// not hold up reads.
@@ -42,7 +45,12 @@ impl Driver {
         let relay = &self.relay;
         match action {
             Action::Send { connection, message } => self.send_message(connection, &message),
-            Action::Dial { identity, address } => relay.connector.start_dial(identity, address),
+            Action::Dial { identity, address, uses_small_segments } => {
+                relay.connector.start_dial(identity, address, uses_small_segments);
+            }
+            Action::SmallSegmentsUsed(identity) => {
+                warn_about_peer(format_args!("{}", describe_small_segments(&[identity])))
+            }
             Action::Close { connection, reason } => self.close_connection(connection, reason),
             Action::PauseReads { connection, until } => {
                 if let Some(peer) = self.peers.get_mut(&connection) {
@@ -120,7 +128,15 @@ impl Driver {
         relay.waiters.wake_all();
     }
 
+    pub(super) fn sample_socket(&mut self, id: ConnectionId, is_forced: bool) {
+        let peer = self.peers.get_mut(&id);
+        if let Some(sample) = peer.and_then(|peer| peer.connection.sample_socket(is_forced)) {
+            self.handle_event(Event::SocketSampled { connection: id, sample });
+        }
+    }
+
     fn send_message(&mut self, id: ConnectionId, message: &Message<RawChunk>) {
+        self.sample_socket(id, false);
         let Some(peer) = self.peers.get_mut(&id) else { return };
         self.active_ids.insert(id);
         if let Err(error) = peer.connection.queue_message(message) {
@@ -136,6 +152,9 @@ impl Driver {
         let Some(mut peer) = self.peers.remove(&id) else { return };
         // The connection ends either way; queued frames go out only if the socket has room.
         let _ = peer.connection.write_queued_frames();
+        if matches!(reason, CloseReason::Replaced | CloseReason::IdleTimeout) {
+            let _ = peer.connection.reset_on_close();
+        }
         self.report_unframed_bytes(&peer);
         let identity = peer.identity;
         let has_recent_connection = (self.peers.values()).any(|other| {

@@ -212,6 +212,10 @@ impl Driver {
         identity: PublicKey,
         is_outbound: bool,
     ) {
+        // The core decides by the present state of the connection that this one may replace.
+        if let Some((&id, _)) = self.peers.iter().find(|(_, peer)| peer.identity == identity) {
+            self.sample_socket(id, true);
+        }
         self.connection_count += 1;
         let id = ConnectionId(self.connection_count);
         let registration = connection.register_socket(&self.poll, mio::Token(id.0 as usize));

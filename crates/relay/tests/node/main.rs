@@ -1,6 +1,7 @@
 //! Tests of `witness-relay run` with real processes, sockets and files.
 
 mod api;
+mod black_holes;
 mod chain;
 mod chain_view;
 mod commands;

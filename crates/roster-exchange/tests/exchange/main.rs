@@ -166,7 +166,9 @@ impl Network {
         while let Some(output) = self.get_host(index).peers.poll_output() {
             let Host { peers, exchange, .. } = self.get_host(index);
             match output {
-                Output::Dial { identity, address } => self.dial_address(index, identity, &address),
+                Output::Dial { identity, address, .. } => {
+                    self.dial_address(index, identity, &address)
+                }
                 Output::Close { connection, .. } => self.close_connection(connection),
                 Output::Removed(peer) => exchange.remove_peer(peer),
                 Output::RosterChanged => exchange.handle_roster_change(peers),
@@ -174,7 +176,7 @@ impl Network {
                     self.stored.insert(index, serde_json::to_string(&stored).unwrap());
                 }
                 Output::PauseReads { .. } => panic!("host {index} paused its reads"),
-                Output::TargetUnreachable(_) => {}
+                Output::TargetUnreachable(_) | Output::SmallSegmentsUsed(_) => {}
             }
         }
     }

@@ -238,7 +238,21 @@ impl Host {
         }
     }
 
+    fn sample_socket(&mut self, socket: SocketId, now: Nanos, is_forced: bool) {
+        if let Some(sample) = self.stack.sample_socket(socket, now, is_forced)
+            && let Some(relay) = &mut self.relay
+        {
+            let event = Event::SocketSampled { connection: ConnectionId(socket.0), sample };
+            relay.handle_event(now, event);
+        }
+    }
+
     fn handle_notification(&mut self, notification: Notification<Message<Chunk>>, now: Nanos) {
+        if let Notification::Connected { socket, peer, .. } = notification
+            && let Some(old_socket) = self.stack.find_other_socket(peer, socket)
+        {
+            self.sample_socket(old_socket, now, true);
+        }
         let Some(relay) = &mut self.relay else { return };
         let to_id = |socket: SocketId| ConnectionId(socket.0);
         let event = match notification {
@@ -335,7 +349,9 @@ impl Host {
                 self.recorder.record_completion(now, &commitment, relay)
             }
             Action::EvidenceRecorded(evidence) => self.recorder.record_evidence(now, &evidence),
-            Action::PublishUnreached(_) | Action::RolledBack { .. } => {}
+            Action::SmallSegmentsUsed(_)
+            | Action::PublishUnreached(_)
+            | Action::RolledBack { .. } => {}
         }
     }
 
@@ -345,6 +361,7 @@ impl Host {
         message: Message<Chunk>,
         context: &mut Context,
     ) {
+        self.sample_socket(SocketId(connection.0), context.now, false);
         let len = get_frame_len::<SymbolicChunks>(&message) as u32;
         if !message.is_bulk() {
             self.load.control_message_count += 1;

@@ -1,5 +1,7 @@
 //! One end of a connection, and the table of a node's connections.
 
+use witness_primitives::SocketSample;
+
 use super::congestion::TcpSettings;
 use super::packet::{Ack, Endpoint, NetworkEvent, Payload, SocketId, send_packet};
 use super::queue::InlineQueue;
@@ -7,11 +9,11 @@ use super::receiver::Receiver;
 use super::sender::Sender;
 use crate::calibration::{
     CONNECT_TIMEOUT, FRAME_CPU, HANDSHAKE_TIMEOUT, SEND_BLOCKED_BYTES, SEND_CPU_PER_BYTE,
-    WRITE_BYTES_MAX, WRITE_CALL_CPU,
+    SOCKET_SAMPLE_INTERVAL, WRITE_BYTES_MAX, WRITE_CALL_CPU,
 };
 use crate::cpu::{Cpu, Thread, compute_byte_cost};
 use crate::executor::Context;
-use crate::time::{NEVER, Nanos};
+use crate::time::{MICROSECOND, NEVER, Nanos};
 
 /// The low bits of a [`SocketId`] index the table; the high bits are a serial number.
 const SLOT_BITS: u32 = 24;
@@ -34,6 +36,12 @@ pub struct Connection<M> {
     is_send_blocked: bool,
     /// When the last segment arrives at the peer. Jitter never reorders a connection.
     pub last_arrival_at: Nanos,
+    /// When the dialer sends its next SYN.
+    pub syn_at: Nanos,
+    /// When a send causes the next [`SocketSample`], and the last one's `is_retransmitting`.
+    sample_state: (Nanos, Option<bool>),
+    /// The last read that completed no frame, unless a sample has reported it.
+    pub partial_read_at: Option<Nanos>,
     pub retransmission_at: Nanos,
     /// When the path was last seen blocked.
     pub blocked_at: Nanos,
@@ -129,6 +137,21 @@ impl<M> Connection<M> {
         }
     }
 
+    /// Samples the socket as the daemon does, but omits a sample that tells the core nothing new.
+    pub fn take_sample(&mut self, now: Nanos, is_forced: bool) -> Option<SocketSample> {
+        if now < self.sample_state.0 && !is_forced {
+            return None;
+        }
+        let is_retransmitting = self.sender.is_retransmitting();
+        let state = (now + SOCKET_SAMPLE_INTERVAL, Some(is_retransmitting));
+        let has_changed = std::mem::replace(&mut self.sample_state, state).1 != state.1;
+        (has_changed || self.partial_read_at.is_some()).then(|| SocketSample {
+            receive_idle_us: self.partial_read_at.take().map_or(NEVER, |it| now - it) / MICROSECOND,
+            is_retransmitting,
+            min_rtt_us: self.sender.get_handshake_rtt() / MICROSECOND,
+        })
+    }
+
     /// Returns the new value of the application's send-blocked flag if it has changed.
     pub fn update_send_blocked(&mut self) -> Option<bool> {
         let unwritten_len = self.queued_len + self.sender.get_unaccepted_len();
@@ -179,6 +202,9 @@ impl<M> ConnectionTable<M> {
             is_pacing_timer_set: false,
             is_send_blocked: false,
             last_arrival_at: 0,
+            syn_at: now,
+            sample_state: (0, None),
+            partial_read_at: None,
             retransmission_at: NEVER,
             blocked_at: 0,
             control_queue: InlineQueue::new(),
@@ -209,6 +235,12 @@ impl<M> ConnectionTable<M> {
         self.get_mut(socket)?;
         self.free_slots.push(get_slot(socket));
         self.slots[get_slot(socket)].take()
+    }
+
+    pub fn find_established(&self, peer: usize, except: SocketId) -> Option<SocketId> {
+        let is_other = |it: &&Connection<M>| it.peer == peer && it.id != except;
+        let mut connections = self.slots.iter().flatten().filter(is_other);
+        connections.find(|it| it.handshake_deadline.is_none()).map(|it| it.id)
     }
 
     pub fn list_sockets(&self) -> Vec<SocketId> {

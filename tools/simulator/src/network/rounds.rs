@@ -132,6 +132,9 @@ impl<M> Stack<M> {
         self.event_loop.read_len += len;
         connection.send_window_update(context);
         let frame_count = (self.notifications.len() - earlier_count) as u64;
+        if len > 0 && frame_count == 0 {
+            connection.partial_read_at = Some(context.now);
+        }
         let cost =
             READ_CALL_CPU + frame_count * FRAME_CPU + compute_byte_cost(len, RECEIVE_CPU_PER_BYTE);
         self.cpu.queue_task(context.now, Thread::EventLoop, cost);

@@ -230,6 +230,14 @@ impl<M> Sender<M> {
         self.dropped_len > 0 || self.timeout_count > 0
     }
 
+    pub fn is_retransmitting(&self) -> bool {
+        self.timeout_count > 0
+    }
+
+    pub fn get_handshake_rtt(&self) -> Nanos {
+        self.handshake_rtt
+    }
+
     pub fn has_outstanding_data(&self) -> bool {
         self.get_in_flight() > 0 || !self.queue.is_empty()
     }

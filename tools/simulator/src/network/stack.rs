@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use witness_primitives::SocketSample;
 
 use super::congestion::TcpSettings;
 use super::connection::ConnectionTable;
@@ -12,12 +13,12 @@ use super::link::Link;
 use super::packet::{Endpoint, NetworkEvent, Payload, SocketId, send_packet};
 use super::rounds::EventLoop;
 use crate::calibration::{
-    DOWNLINK_QUEUE_DELAY, HANDSHAKE_CPU, HANDSHAKE_MESSAGE_BYTES, HANDSHAKE_TIMEOUT,
+    DOWNLINK_QUEUE_DELAY, HANDSHAKE_CPU, HANDSHAKE_MESSAGE_BYTES, HANDSHAKE_TIMEOUT, SYN_INTERVAL,
     UPLINK_QUEUE_DELAY, VIRTUAL_UPLINK_QUEUE_DELAY,
 };
 use crate::cpu::{Cpu, Thread};
 use crate::executor::Context;
-use crate::time::Nanos;
+use crate::time::{NEVER, Nanos};
 
 /// After the TCP handshake: ClientHello, ServerHello, Finished with the dialer's hello, and the
 /// acceptor's hello. The acceptor is connected after 2.5 round trips, and the dialer after 3.
@@ -136,14 +137,26 @@ impl<M> Stack<M> {
         let settings = self.settings.adapt_to_path(context.paths, context.node, peer);
         let socket = self.connections.create(context.now, peer, None, settings, base_rtt).id;
         self.handle_handshake_timer(socket, context);
-        // The SYN and the SYN-ACK must both arrive.
-        if self
-            .rng
-            .random_bool((1.0 - context.paths.get_path(context.node, peer).loss_rate).powi(2))
-        {
-            let dialer = Endpoint { node: context.node, socket };
-            send_packet(peer, 0, NetworkEvent::Syn { dialer }, context);
+    }
+
+    /// Sends a SYN if one is due, and returns the time of the next.
+    fn send_syn<E: From<NetworkEvent<M>>>(
+        &mut self,
+        socket: SocketId,
+        context: &mut Context<E>,
+    ) -> Nanos {
+        let connection = self.connections.get_mut(socket).filter(|it| it.peer_socket.is_none());
+        let Some(connection) = connection else { return NEVER };
+        if context.now >= connection.syn_at {
+            connection.syn_at = context.now + SYN_INTERVAL;
+            // The SYN and the SYN-ACK must both arrive.
+            let loss_rate = context.paths.get_path(context.node, connection.peer).loss_rate;
+            if self.rng.random_bool((1.0 - loss_rate).powi(2)) {
+                let dialer = Endpoint { node: context.node, socket };
+                send_packet(connection.peer, 0, NetworkEvent::Syn { dialer }, context);
+            }
         }
+        connection.syn_at
     }
 
     /// Closes `socket` without a notification. Bytes that have not been transmitted are discarded.
@@ -181,6 +194,20 @@ impl<M> Stack<M> {
 
     pub fn find_peer(&mut self, socket: SocketId) -> Option<usize> {
         self.connections.get_mut(socket).map(|connection| connection.peer)
+    }
+
+    pub fn sample_socket(
+        &mut self,
+        socket: SocketId,
+        now: Nanos,
+        is_forced: bool,
+    ) -> Option<SocketSample> {
+        self.connections.get_mut(socket)?.take_sample(now, is_forced)
+    }
+
+    /// Returns a connection with `peer` other than `socket` that has completed its handshake.
+    pub fn find_other_socket(&self, peer: usize, socket: SocketId) -> Option<SocketId> {
+        self.connections.find_established(peer, socket)
     }
 
     pub fn set_reads_paused<E: From<NetworkEvent<M>>>(
@@ -240,7 +267,8 @@ impl<M> Stack<M> {
         match self.connections.get_mut(socket).and_then(|it| it.handshake_deadline) {
             Some(deadline) if context.now >= deadline => self.fail_connection(socket, context),
             Some(deadline) => {
-                context.schedule_event(deadline, NetworkEvent::HandshakeTimer(socket))
+                let time = deadline.min(self.send_syn(socket, context));
+                context.schedule_event(time, NetworkEvent::HandshakeTimer(socket))
             }
             None => {}
         }

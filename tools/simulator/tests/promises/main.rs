@@ -3,6 +3,7 @@
 mod catch_up;
 mod links;
 mod meshes;
+mod outages;
 mod regressions;
 mod rosters;
 mod sentries;

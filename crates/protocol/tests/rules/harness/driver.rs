@@ -129,7 +129,7 @@ impl Network {
         let host = &mut self.hosts[node];
         match action {
             Action::Send { connection, message } => self.send_from_engine(connection, message),
-            Action::Dial { identity, address } => {
+            Action::Dial { identity, address, .. } => {
                 let task = Task::CompleteDial { identity, target: parse_address(&address) };
                 self.schedule_task(node, self.now + 4 * LINK_DELAY_US, task);
             }
