@@ -154,7 +154,8 @@ impl Links {
     }
 
     pub fn charge_uplink(&mut self, now: Timestamp, len: usize, timing: &Timing) {
-        let credit_us = timing.tick_us + (2 * self.loop_delay_us).min(4 * timing.queue_us);
+        let credit_us =
+            timing.tick_us.max(timing.round_us) + (2 * self.loop_delay_us).min(4 * timing.queue_us);
         self.pacer.raise_rate(now, self.uplink.get_bytes_per_us());
         self.pacer.record_send(now, len, self.uplink.get_bytes_per_us(), credit_us);
         self.uplink.record_bytes(len);

@@ -27,6 +27,10 @@ pub struct Timing {
     pub offer_us: u64,
     /// The period of the request scheduler.
     pub tick_us: u64,
+    /// The current round of the event loop, during which nothing is sent.
+    pub round_us: u64,
+    /// The time of one chunk at the configured rate.
+    pub configured_chunk_us: f64,
 }
 
 /// Returns the frame bytes per microsecond that a link of `mbit` carries.
@@ -45,6 +49,8 @@ impl Timing {
             queue_us_min: batch_us.max(3 * chunk_us),
             offer_us: (batch_us as f64 * OFFER_QUEUES) as u64,
             tick_us: (batch_us / 10).max(TICK_US_MIN),
+            round_us: 0,
+            configured_chunk_us: CHUNK_LEN as f64 / convert_rate(uplink_mbit),
         }
     }
 

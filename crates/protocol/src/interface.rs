@@ -23,6 +23,12 @@ pub trait Engine<S: ChunkScheme>: Send {
     fn poll_action(&mut self, now: Timestamp) -> Option<Action<S>>;
     /// Returns the time at which [`Event::Timeout`] is due. An early timeout is harmless.
     fn poll_timeout(&self) -> Timestamp;
+    /// Returns the end of a round that began at `started_at` and has read `read_len` bytes. Until then
+    /// the driver leaves its sockets unread, unless one has unread bytes or has refused a write.
+    fn poll_round_end(&self, started_at: Timestamp, read_len: usize) -> Timestamp {
+        let short_end = witness_transfer::compute_short_round_end(started_at, read_len);
+        self.get_node().get_round_end().max(short_end).min(self.poll_timeout())
+    }
     fn get_node(&self) -> &Node<S>;
     fn get_node_mut(&mut self) -> &mut Node<S>;
 }

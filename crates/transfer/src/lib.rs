@@ -12,7 +12,8 @@
 //! | It is verified and kept | `receive`, `deferred`, `bodies` |
 //!
 //! `admission`, `missed`, `selection`, `lifecycle`, `precedence` and `table` decide which witnesses
-//! are transferred, and in which order. `starvation` detects a lack of CPU time. `probe` only reports to the timelines.
+//! are transferred, and in which order. `starvation` detects a lack of CPU time, and `rounds` sets
+//! the length of a round. `probe` only reports to the timelines.
 
 #![forbid(unsafe_code)]
 
@@ -29,6 +30,7 @@ mod outbox;
 mod precedence;
 mod probe;
 mod receive;
+mod rounds;
 mod scatter;
 mod scheduler;
 mod selection;
@@ -41,5 +43,6 @@ mod uplink;
 
 pub use outbox::Output;
 pub use probe::{LinkProbe, TransferProbe};
+pub use rounds::compute_short_round_end;
 pub use transfers::{TransferConfig, Transfers};
 pub use witness_link::{LinkPolicy, PushGroup, ServiceClass};

@@ -18,6 +18,7 @@ use crate::lifecycle::Class;
 use crate::outbox::{Outbox, Output};
 use crate::probe::{LinkProbe, TransferProbe};
 use crate::receive::{self, Arrival};
+use crate::rounds::compute_long_round_us;
 use crate::scheduler::{Ending, Scheduler};
 use crate::selection::Selection;
 use crate::starvation::StarvationDetector;
@@ -47,6 +48,7 @@ pub struct Transfers<S: ChunkScheme> {
     outbox: Outbox<S>,
     /// `None` while no transfer is active.
     next_tick_at: Option<Timestamp>,
+    round_end_at: Timestamp,
     maintained_at: Timestamp,
 }
 
@@ -71,6 +73,7 @@ impl<S: ChunkScheme> Transfers<S> {
             starvation: StarvationDetector::default(),
             outbox: Outbox::new(Links::new(), Timing::new(config.deadline_us, DEFAULT_UPLINK_MBIT)),
             next_tick_at: None,
+            round_end_at: 0,
             maintained_at: 0,
         };
         transfers.set_config(config);
@@ -574,7 +577,13 @@ impl<S: ChunkScheme> Transfers<S> {
         self.uplink.wake(now);
         let tick_us = self.outbox.timing.tick_us
             + (self.outbox.links.get_loop_delay_us() as f64 * 0.5) as u64;
-        self.next_tick_at = self.is_active(now).then_some(now + tick_us);
+        self.outbox.timing.round_us = compute_long_round_us(
+            self.table.list_transfers(),
+            &self.outbox.links,
+            &self.outbox.timing,
+        );
+        self.round_end_at = now + self.outbox.timing.round_us;
+        self.next_tick_at = self.is_active(now).then_some(self.round_end_at.max(now + tick_us));
     }
 
     /// Does what is not urgent. Call it about every 50 ms.
@@ -626,7 +635,13 @@ impl<S: ChunkScheme> Transfers<S> {
     }
 
     pub fn poll_timeout(&self) -> Option<Timestamp> {
-        self.next_tick_at.into_iter().chain(self.uplink.get_wake_time()).min()
+        let send_at = self.uplink.get_wake_time().map(|time| time.max(self.round_end_at));
+        self.next_tick_at.into_iter().chain(send_at).min()
+    }
+
+    /// Returns the time until which received frames may wait, so that they share a wake-up.
+    pub fn get_round_end(&self) -> Timestamp {
+        self.round_end_at
     }
 
     pub fn get_body_state(&self, id: &CommitmentId) -> BodyState {

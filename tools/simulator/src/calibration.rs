@@ -63,10 +63,6 @@ pub const MESH_BBR_RESTART_INTERVAL: Nanos = 100 * MILLISECOND;
 /// The most that one connection reads in a round, and the same after a pause. It then doubles.
 pub const READ_BYTES_MAX: u64 = 256 << 10;
 pub const READ_BYTES_AFTER_PAUSE: u64 = 16 << 10;
-/// After a round that has read this much and has nothing left to write, the event loop sleeps until
-/// the interval has passed since the start of that round.
-pub const BATCHED_READ_BYTES: std::ops::Range<u64> = 4 << 10..512 << 10;
-pub const ROUND_INTERVAL: Nanos = 2 * MILLISECOND;
 /// The frames of one round share a write call up to this length.
 pub const WRITE_BYTES_MAX: u64 = 192 << 10;
 /// The pool of chunk buffers grows one slab at a time, once no chunk has arrived for the interval.

@@ -339,6 +339,10 @@ impl<S: ChunkScheme> Node<S> {
         self.update_standing(now, peer);
     }
 
+    pub(crate) fn get_round_end(&self) -> Timestamp {
+        self.transfers.get_round_end()
+    }
+
     fn sample_waits(&mut self, now: Timestamp) {
         self.timelines.sample_waits(now, self.poll_timeout(), &self.transfers, self.counters);
     }

@@ -9,7 +9,6 @@ mod actions;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -35,13 +34,6 @@ const READ_BYTES_MAX: usize = 256 << 10;
 
 /// The first read after a pause. It doubles with each read, so a capped peer overshoots by little.
 const READ_BYTES_AFTER_PAUSE: usize = 16 << 10;
-
-/// A round that reads this much shows that chunks are arriving, but too few to share a wake-up.
-const BATCHED_READ_BYTES: Range<usize> = 4 << 10..512 << 10;
-
-/// The next round starts this long after such a round. In a virtual machine a wake-up costs as much
-/// as hashing a chunk twice (`journal/cpu-roofline.md`).
-const ROUND_INTERVAL_US: Timestamp = 2000;
 
 /// The queued bytes at which a congested connection takes no more chunks from the core.
 const SEND_BLOCKED_BYTES: usize = CHUNK_LEN;
@@ -167,17 +159,18 @@ impl Driver {
             // The records that preceded these requests are queued. Only chunks can still be pending.
             sync_requests.drain(..).for_each(|request| self.relay.records.request_sync(request));
             let is_congested = self.write_connections();
-            if BATCHED_READ_BYTES.contains(&read_len) && !is_congested {
-                self.delay_next_round(started_at + ROUND_INTERVAL_US);
+            if !is_congested {
+                self.delay_next_round(started_at, read_len);
             }
         }
     }
 
     /// Sleeps without watching the sockets, unless work is waiting, and never past the core's timeout.
-    fn delay_next_round(&self, until: Timestamp) {
+    fn delay_next_round(&self, started_at: Timestamp, read_len: usize) {
         if !self.has_pending_actions && self.active_ids.is_empty() {
-            let delay_us = (self.relay.engine)
-                .call_engine(|engine, now| until.min(engine.poll_timeout()).saturating_sub(now));
+            let delay_us = (self.relay.engine).call_engine(|engine, now| {
+                engine.poll_round_end(started_at, read_len).saturating_sub(now)
+            });
             std::thread::sleep(Duration::from_micros(delay_us));
         }
     }

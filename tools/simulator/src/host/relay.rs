@@ -195,7 +195,11 @@ impl Host {
             }
             self.execute_actions(context);
             let Some(relay) = &self.relay else { return };
-            self.stack.finish_round(relay.timeout_at, context);
+            let timestamp = relay.get_timestamp(context.now);
+            let get_round_end = |read_len| {
+                relay.started_at + relay.engine.poll_round_end(timestamp, read_len) * MICROSECOND
+            };
+            self.stack.finish_round(get_round_end, context);
         }
     }
 

@@ -3,9 +3,7 @@
 
 use super::packet::{NetworkEvent, Payload, SocketId};
 use super::stack::{Notification, Stack};
-use crate::calibration::{
-    BATCHED_READ_BYTES, FRAME_CPU, READ_CALL_CPU, RECEIVE_CPU_PER_BYTE, ROUND_INTERVAL,
-};
+use crate::calibration::{FRAME_CPU, READ_CALL_CPU, RECEIVE_CPU_PER_BYTE};
 use crate::cpu::{Thread, compute_byte_cost};
 use crate::executor::Context;
 use crate::time::{MICROSECOND, Nanos};
@@ -60,21 +58,20 @@ impl<M> Stack<M> {
         true
     }
 
-    /// Writes the control frames that the round has queued. While chunks arrive, the event loop then
-    /// sleeps so that more of them share a round, but not past `timeout_at`.
+    /// Writes the control frames that the round has queued. Unless work is waiting, the event loop
+    /// then sleeps until the time that `get_round_end` returns for the bytes read.
     pub fn finish_round<E: From<NetworkEvent<M>>>(
         &mut self,
-        timeout_at: Nanos,
+        get_round_end: impl FnOnce(usize) -> Nanos,
         context: &mut Context<E>,
     ) {
         while let Some(socket) = self.unflushed.pop_front() {
             self.transmit(socket, false, context);
         }
-        let (event_loop, sleep_end) =
-            (&mut self.event_loop, timeout_at.min(context.now + ROUND_INTERVAL));
+        let event_loop = &mut self.event_loop;
+        let sleep_end = get_round_end(event_loop.read_len as usize);
         event_loop.round_count += 1;
-        if BATCHED_READ_BYTES.contains(&event_loop.read_len)
-            && sleep_end > context.now
+        if sleep_end > context.now
             && !event_loop.is_congested
             && self.notifications.is_empty()
             && self.readable.is_empty()

@@ -4,16 +4,13 @@ use witness_scenario::{CongestionControl, GroupSection};
 
 use super::*;
 use crate::calibration::{
-    FRAME_CPU, READ_CALL_CPU, RECEIVE_CPU_PER_BYTE, ROUND_CPU, ROUND_INTERVAL, WAKEUP_CPU,
-    WRITE_CALL_CPU,
+    FRAME_CPU, READ_CALL_CPU, RECEIVE_CPU_PER_BYTE, ROUND_CPU, WAKEUP_CPU, WRITE_CALL_CPU,
 };
 use crate::cpu::{Cpu, compute_byte_cost};
 use crate::executor::{Context, Executor, Process};
-use crate::time::{MILLISECOND, NEVER, Nanos, SECOND, from_milliseconds, to_seconds};
+use crate::time::{MILLISECOND, Nanos, SECOND, from_milliseconds, to_seconds};
 
 const CHUNK_LEN: u32 = 65_536;
-/// The mean time that the last chunk of a transfer waits for the receiver's next round.
-const ROUND_WAIT_S: f64 = to_seconds(ROUND_INTERVAL) / 2.0;
 const MIB: f64 = 1_048_576.0;
 
 struct Flow {
@@ -50,7 +47,7 @@ impl Peer {
                     break;
                 }
             }
-            self.stack.finish_round(NEVER, context);
+            self.stack.finish_round(|_| 0, context);
         }
     }
 
@@ -216,11 +213,7 @@ fn warm_transfer_runs_at_link_rate_less_framing() {
     for mbit in [10.0, 1000.0, 5000.0] {
         let mut network = Network::connect(Conditions { mbit, ..SHORT_PATH });
         network.measure_transfer(960);
-        assert_close(
-            network.measure_transfer(960),
-            compute_link_time(960, mbit) + 0.001 + ROUND_WAIT_S,
-            0.01,
-        );
+        assert_close(network.measure_transfer(960), compute_link_time(960, mbit) + 0.001, 0.01);
     }
 }
 
@@ -288,7 +281,7 @@ fn only_cubic_with_slow_start_after_idle_resets_its_window() {
         network.measure_transfer(16)
     };
     assert_close(measure_after_idle(LONG_PATH), 0.65, 0.02);
-    let warm_time = 0.05 + compute_link_time(16, 1000.0) + ROUND_WAIT_S;
+    let warm_time = 0.05 + compute_link_time(16, 1000.0);
     assert_close(
         measure_after_idle(Conditions { slow_start_after_idle: false, ..LONG_PATH }),
         warm_time,
@@ -363,7 +356,7 @@ fn control_message_overtakes_the_chunks_that_the_kernel_has_not_accepted() {
     network.send_chunks(0, 20);
     network.update_peer(0, |peer, context| {
         peer.stack.send(peer.flows[0].socket, 50, false, u32::MAX.into(), context);
-        peer.stack.finish_round(NEVER, context);
+        peer.stack.finish_round(|_| 0, context);
     });
     network.advance_by(2 * SECOND);
     assert_eq!(network.get_peer(1).received[3].1, u32::MAX);
@@ -390,7 +383,7 @@ fn control_frames_of_one_round_share_a_write_and_a_read() {
         (0..10).for_each(|number| {
             peer.stack.send(peer.flows[0].socket, 20, false, number.into(), context)
         });
-        peer.stack.finish_round(NEVER, context);
+        peer.stack.finish_round(|_| 0, context);
     });
     network.advance_by(SECOND);
     assert!(network.get_peer(1).received.iter().map(|message| message.1).eq(0..10));

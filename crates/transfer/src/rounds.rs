@@ -1,0 +1,73 @@
+//! The length of the event loop's rounds, within which frames and timers share one wake-up.
+//!
+//! A wake-up costs as much as hashing several chunks, but each round delays every hop. A delay in the
+//! middle of a transfer is made up later, and one at its start or end is not. So any timer ends a
+//! short round, and only the middle of a long download has long rounds, for which the pacer and the
+//! scheduler wait too (`journal/rounds.md`).
+
+use std::ops::Range;
+
+use witness_link::{Links, ServiceClass, Timing};
+use witness_primitives::{MILLISECOND_US, Timestamp};
+
+use crate::transfer::Transfer;
+
+/// A round that reads this much shows that chunks are arriving, but too few to share a wake-up.
+const SHORT_ROUND_READ_BYTES: Range<usize> = 4 << 10..512 << 10;
+const SHORT_ROUND_US: u64 = 2 * MILLISECOND_US;
+/// Longer rounds save no further CPU time.
+const LONG_ROUND_US_MAX: u64 = 4 * MILLISECOND_US;
+/// A long round takes the link time to the nearer end of the download, divided by this.
+const LONG_ROUND_DIVISOR: f64 = 16.0;
+
+/// Returns the end of a round that has read `read_len` bytes, unless a timer is due earlier.
+pub fn compute_short_round_end(started_at: Timestamp, read_len: usize) -> Timestamp {
+    started_at + if SHORT_ROUND_READ_BYTES.contains(&read_len) { SHORT_ROUND_US } else { 0 }
+}
+
+/// Returns the long round that the most urgent of `transfers` allows, or 0 if there is none.
+pub(crate) fn compute_long_round_us(transfers: &[Transfer], links: &Links, timing: &Timing) -> u64 {
+    // One connection of an origin or a sentry may carry most of the uplink. It would get more chunks
+    // from a long round than its socket takes.
+    if !transfers.iter().any(Transfer::is_downloading)
+        || transfers.iter().any(|it| it.scatter.is_some())
+        || links.list_links().any(|(_, it)| it.get_service_class() == ServiceClass::Preferred)
+    {
+        return 0;
+    }
+    let keys = transfers.iter().filter(|it| it.is_downloading()).map(|transfer| {
+        let missing_count = transfer.availability.get_missing_count();
+        let round_us = scale_round(transfer.get_chunk_count(), missing_count, timing);
+        (!transfer.lifecycle.is_live(), round_us)
+    });
+    keys.min().map_or(0, |(_, round_us)| round_us)
+}
+
+fn scale_round(chunk_count: u32, missing_count: u32, timing: &Timing) -> u64 {
+    let distance = missing_count.min(chunk_count.saturating_sub(missing_count));
+    match (f64::from(distance) * timing.configured_chunk_us / LONG_ROUND_DIVISOR) as u64 {
+        ..SHORT_ROUND_US => 0,
+        round_us => round_us.min(LONG_ROUND_US_MAX),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn round_is_long_only_in_the_middle_of_a_long_transfer() {
+        for (chunk_count, missing_count, mbit, expected_us) in [
+            (960, 960, 1000, 0),
+            (960, 880, 1000, 2778),
+            (960, 480, 1000, LONG_ROUND_US_MAX),
+            (960, 50, 1000, 0),
+            (960, 480, 10_000, 0),
+            (100, 50, 1000, 0),
+            (100, 50, 100, LONG_ROUND_US_MAX),
+        ] {
+            let timing = Timing::new(1500 * MILLISECOND_US, mbit);
+            assert_eq!(scale_round(chunk_count, missing_count, &timing), expected_us);
+        }
+    }
+}
