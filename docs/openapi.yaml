@@ -150,6 +150,32 @@ paths:
         "503": { $ref: "#/components/responses/Error", description: The relay has no schedule. }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/buffers:
+    post:
+      operationId: createBuffer
+      summary: Create a shared buffer, and send it to the client's Unix socket
+      description: See "Shared buffers" in api.md.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [socket_id]
+              properties: { socket_id: { $ref: "#/components/schemas/Hex32" } }
+      responses:
+        "200":
+          description: The ticket for the buffer's first read.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [ticket]
+                properties: { ticket: { $ref: "#/components/schemas/Hex32" } }
+        "400": { $ref: "#/components/responses/Error", description: The relay cannot connect to the socket. }
+        "503": { $ref: "#/components/responses/Error", description: There is no memory for another buffer. }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/witnesses/{height}/{block_hash}:
     parameters: &block-parameters
       - $ref: "#/components/parameters/Height"
@@ -165,15 +191,27 @@ paths:
             Send verified bytes in order as they arrive. The response is aborted if the rest does
             not come, so execute only a complete body.
           schema: { type: boolean, default: false }
+        - name: ticket
+          in: query
+          description: Lets the relay write the witness to a shared buffer. It is valid once.
+          schema: { $ref: "#/components/schemas/Hex32" }
       responses:
         "200":
-          description: The witness, with a Content-Length.
+          description: >-
+            The witness, with a Content-Length. If it goes to a shared buffer, one byte for each 64 KiB
+            that the buffer has received.
           headers:
             Witness-Root:
-              description: The BLAKE3 hash of the body.
+              description: The BLAKE3 hash of the witness.
               required: true
               schema: { $ref: "#/components/schemas/Hex32" }
-          content: { application/octet-stream: {} }
+            Witness-Length:
+              description: The bytes that go to the shared buffer.
+              schema: { type: string, pattern: "^[0-9]+$" }
+            Buffer-Ticket:
+              description: The shared buffer's next ticket.
+              schema: { $ref: "#/components/schemas/Hex32" }
+          content: { application/octet-stream: {}, application/x-witness-progress: {} }
         "404":
           $ref: "#/components/responses/Error"
           description: The witness is not available. The error has a state.

@@ -1,8 +1,11 @@
 """Checks docs/openapi.yaml against real relays: every operation and every listed status."""
 
 import json
+import mmap
 import re
+import secrets
 import shutil
+import socket
 from collections.abc import Iterator
 from contextlib import closing
 from http.client import HTTPConnection
@@ -77,7 +80,8 @@ class CheckedApi:
         self.seen_statuses.add((operation_id, key))
         expected = operation["responses"][key]
         for name, header in expected.get("headers", {}).items():
-            jsonschema.validate(response.headers[name], header["schema"])
+            if header.get("required") or name in response.headers:
+                jsonschema.validate(response.headers[name], header["schema"])
         content = expected["content"][response.headers.get_content_type()]
         if "schema" not in content:
             return response.body
@@ -103,6 +107,21 @@ class CheckedApi:
                 if not line.strip() and "event" in fields:
                     jsonschema.validate(json.loads(fields["data"]), schemas[fields["event"]])
                     yield fields.pop("event")
+
+
+def create_buffer(api: CheckedApi, relay: Relay) -> tuple[socket.socket, mmap.mmap, str]:
+    """Return the connection, the mapping and the first ticket of a shared buffer."""
+    body = {"socket_id": secrets.token_hex(32)}
+    api.call(relay, "createBuffer", 400, body)
+    with socket.socket(socket.AF_UNIX) as listener:
+        listener.bind(f"\0witness-buffer-{body['socket_id']}")
+        listener.listen()
+        ticket = api.call(relay, "createBuffer", 200, body)["ticket"]
+        connection, _ = listener.accept()
+    message, [descriptor], _, _ = socket.recv_fds(connection, 32, 1)
+    assert message.hex() == ticket
+    with open(descriptor, "rb"):
+        return connection, mmap.mmap(descriptor, 0, prot=mmap.PROT_READ), ticket
 
 
 def test_document_is_valid_and_has_the_routes_of_the_server() -> None:
@@ -131,6 +150,7 @@ def test_server_follows_the_document(network: Network) -> None:
     for relay in (first, second):
         del relay.settings["network.roster_file"]
         relay.settings["network.max_witness_mib"] = 1
+        relay.settings["api.shared_buffers_mib"] = 1
         relay.start()
 
     api.call(first, "getHealth", 200)
@@ -155,8 +175,14 @@ def test_server_follows_the_document(network: Network) -> None:
     first_root = api.call(first, "publishWitness", 200, b"first")["witness_root"]
     assert api.call(first, "publishWitness", 409, b"second")["signed"]
     second_root = api.call(second, "publishWitness", 200, b"second")["witness_root"]
-    assert api.call(first, "getWitness", 404)["state"] == "awaiting_header"
-    api.call(first, "postHeaders", 200, build_header(1, first.producer))
+    connection, buffer, ticket = create_buffer(api, first)
+    with connection, buffer:
+        assert api.call(first, "getWitness", 404, ticket=ticket)["state"] == "awaiting_header"
+        assert not any(buffer[:])
+        api.call(first, "postHeaders", 200, build_header(1, first.producer))
+        assert len(api.call(first, "getWitness", 200, ticket=ticket)) == 1
+        assert buffer[:].rstrip(b"\0") == b"first"
+        api.call(first, "createBuffer", 503, {"socket_id": secrets.token_hex(32)})
     assert api.call(first, "getWitness", 200, timeout_ms=TIMEOUT_S * 1000) == b"first"
     api.call(first, "getCommitment", 200)
     api.call(first, "postVerdict", 200, {"result": "invalid"})

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Measures the relay's CPU time, latency and throughput on one machine, and prints them beside the roofline.
 
-Each BUILD is a directory with `witness-relay` and the `witness-testnet` of the same commit. Several builds run
-alternately. Needs root, iproute2, nftables and 8 cores. With 16, the forwarding relay has 8 to itself.
+Each BUILD is a directory with `witness-relay` and the `witness-testnet` of the same commit. With the suffix
+`:shared`, its validators read through shared memory. Several builds run alternately.
+Needs root, iproute2, nftables and 8 cores. With 16, the forwarding relay has 8 to itself.
 """
 
 import argparse
@@ -56,6 +57,7 @@ class Row(NamedTuple):
 ROWS = [
     Row("receiver_cpu_ms", "Receiver CPU at 1 Gbit/s and an MTU of 1,500, ms per block", "68", "≤ 110"),
     Row("producer_cpu_ms", "Producer CPU, the same", "66", "≤ 100"),
+    Row("validator_cpu_ms", "CPU of a validator that only hashes, the same", "18", ""),
     Row("capped_last_read_ms", "Last read, the same, ms", "544", ""),
     Row("last_read_ms", "Last read, 8 relays on 8 cores, uncapped, ms", "88", "≤ 120"),
     Row("mib_per_s", "MiB/s through one relay with 8 cores", "7,000", "≥ 2,000"),
@@ -67,6 +69,7 @@ ROWS = [
 
 class Run(NamedTuple):
     build: Path
+    read_options: list[str]
     seed: int
     arguments: argparse.Namespace
 
@@ -75,18 +78,18 @@ def format_cores(cores: list[int]) -> str:
     return ",".join(map(str, cores))
 
 
-def list_relay_pids(runner_pid: int) -> dict[int, str]:
-    """Returns the process ID of each node."""
+def list_pids(runner_pid: int) -> dict[int, str]:
+    """Returns the process ID of each node, and at -1 that of all validators."""
     pids = [pid for path in Path(f"/proc/{runner_pid}/task").glob("*/children") for pid in path.read_text().split()]
     matches = [(re.search(r"node-(\d+)", Path(f"/proc/{pid}/cmdline").read_text()), pid) for pid in pids]
-    return {int(match[1]): pid for match, pid in matches if match}
+    return {int(match[1]): pid for match, pid in matches if match} | {-1: str(runner_pid)}
 
 
-def sample_cpu_ms(relay_pids: dict[int, str]) -> Figures:
-    """Returns the CPU time of the producer and of the mean receiver, in all and by thread name."""
+def sample_cpu_ms(pids: dict[int, str]) -> Figures:
+    """Returns the CPU time of the producer, the mean receiver and the mean validator, in all and by thread name."""
     times: Figures = defaultdict(float)
-    for node, pid in relay_pids.items():
-        role, divisor = ("producer", 1) if node == 0 else ("receiver", NODE_COUNT - 1)
+    for node, pid in pids.items():
+        role, divisor = {-1: ("validator", NODE_COUNT), 0: ("producer", 1)}.get(node, ("receiver", NODE_COUNT - 1))
         # Unlike the sum of the threads, this includes those that have ended.
         tick_count = sum(map(int, Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]))
         times[f"{role}_cpu_ms"] += tick_count * 1000 / os.sysconf("SC_CLK_TCK") / divisor
@@ -134,14 +137,14 @@ def run_testnet(run: Run, backend: str, link: str) -> Figures:
             "--data-directory",
             directory,
         ]
-        command += ["--relay-binary", run.build / "witness-relay", *run.arguments.testnet_argument]
+        command += ["--relay-binary", run.build / "witness-relay", *run.read_options, *run.arguments.testnet_argument]
         samples, messages = [], []
         with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as runner:
             for line in runner.stderr or []:
                 messages.append(line)
                 match = re.match(r"\[(\d+)/\d+\] block", line)
                 if match and int(match[1]) in (WARM_UP_BLOCK_COUNT, BLOCK_COUNT - 1):
-                    samples.append(sample_cpu_ms(list_relay_pids(runner.pid)))
+                    samples.append(sample_cpu_ms(list_pids(runner.pid)))
         if not (output_directory / "report.json").exists():
             sys.exit(f"{run.build}: the testnet failed:\n{''.join(messages[-8:])}")
         for violation in json.loads((output_directory / "report.json").read_text())["violations"]:
@@ -165,6 +168,7 @@ def measure_latency(run: Run) -> Figures:
 def run_benchmark_part(run: Run, part: str, cores: list[int], *options: str) -> Figures:
     command = [*ISOLATION, "taskset", "--cpu-list", format_cores(cores), run.arguments.benchmark_binary]
     command += [run.build / "witness-relay", "--parts", part, "--data-directory", "/dev/shm", *options]
+    command += run.read_options
     result = subprocess.run(command, stdout=subprocess.PIPE, check=False)
     return dict(json.loads(result.stdout)) if result.returncode == 0 else sys.exit(f"{run.build}: {part} failed")
 
@@ -187,9 +191,9 @@ PARTS: dict[str, Callable[[Run], Figures]] = {
 }
 
 
-def format_table(results: dict[Path, dict[str, list[float]]]) -> str:
+def format_table(results: dict[str, dict[str, list[float]]]) -> str:
     """A cell has the median and the range of the runs. After the first build, it also has the ratio to that one."""
-    lines = [["Measure", "Roofline", "Target", *map(str, results)], ["---", *["--:"] * (2 + len(results))]]
+    lines = [["Measure", "Roofline", "Target", *results], ["---", *["--:"] * (2 + len(results))]]
     for row in ROWS:
         columns = [figures[row.key] for figures in results.values() if row.key in figures]
         cells = [f"{statistics.median(values):,.0f} ({min(values):,.0f} to {max(values):,.0f})" for values in columns]
@@ -202,20 +206,24 @@ def format_table(results: dict[Path, dict[str, list[float]]]) -> str:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("builds", metavar="BUILD", nargs="+", type=Path)
+    parser.add_argument("builds", metavar="BUILD", nargs="+")
     parser.add_argument("--part", action="append", choices=PARTS, help="repeatable; the default is all")
     parser.add_argument("--repeat-count", type=int, default=3, help="the runs of each part and build (default 3)")
     parser.add_argument("--seed", type=int, default=1, help="the seed of the first run; each repetition adds 1")
     parser.add_argument("--benchmark-binary", type=Path, help="default: witness-api-benchmark of the last BUILD")
     parser.add_argument("--testnet-argument", action="append", default=[], help="passed to witness-testnet; repeatable")
     arguments = parser.parse_args()
-    arguments.benchmark_binary = arguments.benchmark_binary or arguments.builds[-1] / "witness-api-benchmark"
+    directories = {build: Path(build.removesuffix(":shared")).resolve() for build in arguments.builds}
+    arguments.benchmark_binary = (
+        arguments.benchmark_binary or directories[arguments.builds[-1]] / "witness-api-benchmark"
+    )
 
-    results: dict[Path, dict[str, list[float]]] = {build: defaultdict(list) for build in arguments.builds}
+    results: dict[str, dict[str, list[float]]] = {build: defaultdict(list) for build in arguments.builds}
     for part in arguments.part or PARTS:
         for index in range(arguments.repeat_count):
             for build in arguments.builds:
-                figures = PARTS[part](Run(build.resolve(), arguments.seed + index, arguments))
+                read_options = ["--shared-memory"] if build.endswith(":shared") else []
+                figures = PARTS[part](Run(directories[build], read_options, arguments.seed + index, arguments))
                 shown = {key: round(value, 1) for key, value in figures.items() if value >= 0.5}
                 print(part, build, json.dumps(shown), file=sys.stderr)
                 for key, value in figures.items():

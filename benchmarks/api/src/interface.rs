@@ -4,14 +4,27 @@ use std::fs;
 use std::io::Write;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
+use tokio::process::Command;
 
 use crate::block::Block;
 use crate::network::{Relay, TIMEOUT, run_command};
 
 const WITNESS_FILE_NAME: &str = "witness.bin";
+const EXAMPLES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples");
+/// Prints the time of a second read, as a validator that is running has it.
+const PYTHON_READ: &str = "
+import sys, time, validator
+_, address, token, path, output_path = sys.argv
+relay = validator.Relay(address, token, {})
+relay.send_request('GET', path)
+start = time.perf_counter()
+witness, _ = relay.send_request('GET', path)
+print(time.perf_counter() - start)
+open(output_path, 'wb').write(witness)
+";
 
 #[derive(Clone, Copy)]
 pub enum Interface {
@@ -19,17 +32,24 @@ pub enum Interface {
     Http,
     /// The `witness-client` crate, on its open connection.
     Client,
+    /// Its `read_all`, which `Session` uses, and which allocates the witness's memory.
+    ClientReadAll,
+    /// The same through shared memory.
+    Shared,
+    /// The read of `examples/validator.py`, without the interpreter's start.
+    Python,
     /// A `witness-relay publish` or `get` process, with the witness in a file.
     Cli,
 }
 
 impl Interface {
-    pub const ALL: [Self; 3] = [Self::Http, Self::Client, Self::Cli];
-
     pub fn get_name(self) -> &'static str {
         match self {
             Self::Http => "http",
             Self::Client => "client",
+            Self::ClientReadAll => "client read_all",
+            Self::Shared => "client shared",
+            Self::Python => "python",
             Self::Cli => "cli",
         }
     }
@@ -43,7 +63,8 @@ impl Interface {
         let start = Instant::now();
         match self {
             Self::Http => drop(send_request(relay, "PUT", block, witness).await?),
-            Self::Client => {
+            Self::Python => bail!("the Python example does not publish"),
+            Self::Client | Self::ClientReadAll | Self::Shared => {
                 relay.client.publish_witness(*height, *block_hash, witness.clone()).await?;
             }
             Self::Cli => run_cli(relay, "publish", block, &[WITNESS_FILE_NAME]).await?,
@@ -61,7 +82,7 @@ impl Interface {
         buffer: &mut Vec<u8>,
     ) -> Result<Duration> {
         let path = relay.directory.join(WITNESS_FILE_NAME);
-        let start = Instant::now();
+        let (start, mut python_time) = (Instant::now(), None);
         match self {
             Self::Http => {
                 send_request(relay, "GET", block, &[]).await?.read_exact(buffer).await?;
@@ -70,10 +91,19 @@ impl Interface {
                 let call = relay.client.stream_witness(block.height, block.block_hash, TIMEOUT);
                 call.await?.read_into(buffer).await?;
             }
+            Self::ClientReadAll | Self::Shared => {
+                let is_shared = matches!(self, Self::Shared);
+                let client = if is_shared { &relay.shared_client } else { &relay.client };
+                let stream = client.stream_witness(block.height, block.block_hash, TIMEOUT).await?;
+                ensure!(stream.is_shared() == is_shared, "the relay has no shared buffer");
+                let (witness, elapsed) = (stream.read_all().await?, start.elapsed());
+                return block.verify_witness(&witness.bytes).map(|()| elapsed);
+            }
+            Self::Python => python_time = Some(run_python_read(relay, block).await?),
             Self::Cli => run_cli(relay, "get", block, &["--output", WITNESS_FILE_NAME]).await?,
         }
-        let elapsed = start.elapsed();
-        if let Self::Cli = self {
+        let elapsed = python_time.unwrap_or(start.elapsed());
+        if let Self::Cli | Self::Python = self {
             *buffer = fs::read(&path)?;
             fs::remove_file(&path)?;
         }
@@ -91,6 +121,14 @@ pub fn write_durably(relay: &Relay, bytes: &[u8]) -> Result<Duration> {
     file.write_all(bytes)?;
     file.sync_all()?;
     Ok(start.elapsed())
+}
+
+async fn run_python_read(relay: &Relay, block: &Block) -> Result<Duration> {
+    let mut command = Command::new("python3");
+    command.args(["-B", "-c", PYTHON_READ, &relay.api_address.to_string(), &relay.token]);
+    command.arg(format!("/v1/witnesses/{}/{}?stream=true", block.height, block.block_hash));
+    command.arg(relay.directory.join(WITNESS_FILE_NAME)).env("PYTHONPATH", EXAMPLES_DIRECTORY);
+    Ok(Duration::from_secs_f64(run_command(&mut command).await?.parse()?))
 }
 
 async fn run_cli(relay: &Relay, name: &str, block: &Block, arguments: &[&str]) -> Result<()> {

@@ -3,6 +3,7 @@
 //! It prints CSV, and fails on the first incorrect answer. `benchmarks/README.md` describes the rows.
 
 mod block;
+mod calls;
 mod idle;
 mod interface;
 mod memory;
@@ -16,11 +17,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::{Parser, ValueEnum};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
 
-use crate::interface::{Interface, write_durably};
+use crate::interface::Interface;
 use crate::network::{Network, NetworkOptions, Topology};
 
 /// The pause after a block, plus a share for its size, lets the relays finish their disk writes.
@@ -29,6 +28,7 @@ const PAUSE_PER_KIB: Duration = Duration::from_micros(2);
 /// Six hops.
 const LINE_NODE_COUNT: usize = 7;
 const FIRST_WITNESS_KIB: usize = 60 << 10;
+const SHARED_BUFFERS_MIB: u32 = 640;
 const STORED_WITNESS_KIB: usize = 64;
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -61,6 +61,9 @@ struct Arguments {
     /// It does not apply to the parts `throughput` and `idle`.
     #[arg(long, default_value_t = 256)]
     memory_cache_mib: u32,
+    /// Read through shared memory: in the part `api` as a further row, and in `throughput` instead.
+    #[arg(long)]
+    shared_memory: bool,
     /// The cores of the middle relay in the part `throughput`, as for `taskset --cpu-list`.
     #[arg(long)]
     relay_cores: Option<String>,
@@ -83,6 +86,7 @@ impl Arguments {
             node_count,
             uplink_mbit: 10_000,
             memory_cache_mib: self.memory_cache_mib,
+            shared_buffers_mib: self.shared_memory.then_some(SHARED_BUFFERS_MIB),
             affinity: None,
         })
     }
@@ -109,7 +113,7 @@ impl Samples {
             times.sort();
             let [median, worst] =
                 [times.len() / 2, times.len() - 1].map(|index| times[index].as_secs_f64() * 1e3);
-            println!("{operation},{variant},{size_kib},{median:.1},{worst:.1}");
+            println!("{operation},{variant},{size_kib},{median:.2},{worst:.2}");
         }
     }
 }
@@ -125,7 +129,7 @@ async fn main() -> Result<()> {
         match part {
             Part::Api => {
                 for size_kib in sizes_kib {
-                    time_api(&arguments, size_kib).await?.print_rows(size_kib);
+                    calls::time_calls(&arguments, size_kib).await?.print_rows(size_kib);
                 }
             }
             Part::Line => {
@@ -148,45 +152,6 @@ async fn main() -> Result<()> {
 
 async fn pause_after_block(size_kib: usize) {
     sleep(PAUSE + PAUSE_PER_KIB * size_kib as u32).await;
-}
-
-/// Publishes at one relay, and reads at its peer when that holds the witness.
-async fn time_api(arguments: &Arguments, size_kib: usize) -> Result<Samples> {
-    let mut network = arguments.start_network(2).await?;
-    let (mut samples, mut buffer) = (Samples::default(), vec![1; size_kib << 10]);
-    for round_index in 0..=arguments.sample_count.get() {
-        if round_index == 1 {
-            samples = Samples::default();
-        }
-        let mut last_block = None;
-        for interface in Interface::ALL {
-            let block = last_block.insert(network.create_block(buffer.len()).await?);
-            let (producer, receiver) = (&network.relays[0], &network.relays[1]);
-            let name = interface.get_name();
-            samples.add_sample("publish", name, interface.time_publish(producer, block).await?);
-            Interface::Client.time_read(receiver, block, &mut buffer).await?;
-            pause_after_block(size_kib).await;
-            let time = interface.time_read(receiver, block, &mut buffer).await?;
-            samples.add_sample("read", name, time);
-        }
-        let witness = last_block.context("no interface")?.witness;
-        samples.add_sample("publish", "bare write", write_durably(&network.relays[0], &witness)?);
-        samples.add_sample("read", "bare socket", time_socket_copy(witness, &mut buffer).await?);
-    }
-    Ok(samples)
-}
-
-/// Sends `bytes` from another task over a loopback connection, without any protocol.
-async fn time_socket_copy(bytes: bytes::Bytes, buffer: &mut [u8]) -> Result<Duration> {
-    let listener = TcpListener::bind("127.0.0.1:0").await?;
-    // As in the relay's API. A system default of BBR would pace the sender.
-    socket2::SockRef::from(&listener).set_tcp_congestion(b"reno")?;
-    let mut receiver = TcpStream::connect(listener.local_addr()?).await?;
-    let (mut sender, _) = listener.accept().await?;
-    let start = Instant::now();
-    tokio::spawn(async move { sender.write_all(&bytes).await });
-    receiver.read_exact(buffer).await?;
-    Ok(start.elapsed())
 }
 
 /// Times from the start of the publish call until the last byte is read at the line's other end.

@@ -39,6 +39,8 @@ pub struct NetworkOptions {
     /// The rate to which the relays pace their uploads.
     pub uplink_mbit: u32,
     pub memory_cache_mib: u32,
+    /// `None` leaves the key out, which a relay of 0.4.0 requires.
+    pub shared_buffers_mib: Option<u32>,
     /// The index of a relay, and its cores in the syntax of `taskset --cpu-list`.
     pub affinity: Option<(usize, String)>,
 }
@@ -54,6 +56,7 @@ impl NetworkOptions {
 
 pub struct Relay {
     pub client: Client,
+    pub shared_client: Client,
     pub api_address: SocketAddr,
     pub token: String,
     pub directory: PathBuf,
@@ -72,7 +75,7 @@ impl Relay {
         neighbors: &[&String],
     ) -> Result<Self> {
         let NetworkOptions { uplink_mbit, memory_cache_mib, .. } = options;
-        let config = format!(
+        let mut config = format!(
             "chain_id = 'benchmark'
              data_directory = 'data'
              identity_key_file = 'identity.key'
@@ -85,11 +88,24 @@ impl Relay {
              storage.disk_cache_mib = {DISK_CACHE_MIB}
              api.listen_address = '{api_address}'"
         );
+        if let Some(size_mib) = options.shared_buffers_mib {
+            config += &format!("\napi.shared_buffers_mib = {size_mib}");
+        }
         fs::write(directory.join("config.toml"), config)?;
         let token = fs::read_to_string(directory.join("api.token"))?.trim().to_owned();
         let client = Client::new(&format!("http://{api_address}"), &token)?;
         let binary = options.binary.clone();
-        Ok(Self { client, api_address, token, directory, binary, cores: None, process: None })
+        let shared_client = client.with_shared_memory();
+        Ok(Self {
+            client,
+            shared_client,
+            api_address,
+            token,
+            directory,
+            binary,
+            cores: None,
+            process: None,
+        })
     }
 
     pub fn build_command(&self) -> Command {

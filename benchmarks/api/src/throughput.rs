@@ -16,7 +16,7 @@ use witness_client::types::{Hash, Header, PublicKey, ScheduleUpdate, Turn};
 
 use crate::Arguments;
 use crate::block::Block;
-use crate::network::{Network, NetworkOptions, TIMEOUT};
+use crate::network::{Network, NetworkOptions, Relay, TIMEOUT};
 
 const WITNESS_MIB: usize = 60;
 const HEIGHT_MAX: u64 = 2000;
@@ -54,7 +54,7 @@ pub async fn measure_throughput(arguments: &Arguments) -> Result<()> {
         ..arguments.build_options(3)?
     };
     let network = Network::start(&options).await?;
-    let chain = Arc::new(Chain::create(&network).await?);
+    let chain = Arc::new(Chain::create(&network, arguments.shared_memory).await?);
     run_closed_loop(&chain, WINDOW_BLOCK_COUNTS[0], WARM_UP_TIME).await?;
 
     let (mut block_time, mut cpu_time) = (Duration::MAX, Duration::ZERO);
@@ -108,7 +108,7 @@ async fn run_open_loop(chain: &Arc<Chain>, interval: Duration) -> Result<Duratio
 }
 
 impl Chain {
-    async fn create(network: &Network) -> Result<Self> {
+    async fn create(network: &Network, is_shared: bool) -> Result<Self> {
         let [first, _, last] = &network.relays[..] else { unreachable!("the line has 3 relays") };
         let producers = [first.read_producer_key().await?, last.read_producer_key().await?];
         let turns = (1..=HEIGHT_MAX).map(|height| Turn {
@@ -121,8 +121,10 @@ impl Chain {
             relay.client.put_schedule(&schedule).await?;
         }
         let source_len = (WITNESS_MIB << 20) + HEIGHT_MAX as usize * WITNESS_STRIDE;
+        let get_client =
+            |it: &Relay| if is_shared { &it.shared_client } else { &it.client }.clone();
         Ok(Self {
-            clients: network.relays.iter().map(|relay| relay.client.clone()).collect(),
+            clients: network.relays.iter().map(get_client).collect(),
             producers,
             source: Block::generate(0, source_len).witness,
             progress: Mutex::default(),

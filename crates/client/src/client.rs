@@ -1,4 +1,4 @@
-//! One method per API call. Each sends exactly one request.
+//! One method per API call. Each sends one request, and a read may first create its shared buffer.
 
 use std::io;
 use std::sync::Arc;
@@ -15,12 +15,15 @@ use hyper::http::request::Builder;
 use hyper::{Method, Response};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::net::UnixListener;
 use tokio::sync::watch;
 
 use crate::connection::{
     BodyError, Connection, RESPONSE_TIMEOUT, apply_timeout, attach_body, create_body, read_body,
     read_json,
 };
+use crate::shared_buffer::{IdleBuffers, SharedBuffer};
+use crate::spare_buffer::SpareBuffer;
 use crate::types::*;
 use crate::upload::{enforce_len, limit_to_call};
 use crate::{Error, Result, WitnessStream};
@@ -40,13 +43,25 @@ pub struct Client {
     epoch: Option<u64>,
     producer: Option<PublicKey>,
     instance: Option<String>,
+    spare_buffer: SpareBuffer,
+    shared_buffers: Option<IdleBuffers>,
 }
 
 impl Client {
     /// Creates a client for `url` (`http://HOST:PORT` or `HOST:PORT`). It connects at the first call.
     pub fn new(url: &str, token: &str) -> Result<Self> {
         let connection = Arc::new(Connection::new(url, token)?);
-        Ok(Self { connection, epoch: None, producer: None, instance: None })
+        let (epoch, producer, instance, spare_buffer, shared_buffers) = Default::default();
+        Ok(Self { connection, epoch, producer, instance, spare_buffer, shared_buffers })
+    }
+
+    /// Returns a clone that reads witnesses through shared memory, which saves CPU time on both sides.
+    /// The relay must be in the same network namespace, or each read fails.
+    ///
+    /// The bytes of a witness pin their buffer. While the relay's `api.shared_buffers_mib` is in use,
+    /// witnesses come through the socket.
+    pub fn with_shared_memory(&self) -> Self {
+        Self { shared_buffers: Some(IdleBuffers::default()), ..self.clone() }
     }
 
     /// Returns a clone whose schedules, headers, finality and publishes are refused in any other epoch.
@@ -309,13 +324,49 @@ impl Client {
         is_streamed: bool,
     ) -> Result<WitnessStream> {
         let timeout_ms = u64::try_from(timeout.as_millis()).unwrap_or(u64::MAX);
-        let path = format!(
+        let mut path = format!(
             "/v1/witnesses/{height}/{block_hash}?timeout_ms={timeout_ms}&stream={is_streamed}"
         );
+        let shared = self.acquire_shared_buffer().await?;
+        if let Some((buffer, _)) = &shared {
+            path += &format!("&ticket={}", buffer.ticket);
+        }
         let request = self.build_request(Method::GET, &path);
         let timeout = timeout.saturating_add(RESPONSE_TIMEOUT);
-        let response = self.connection.send_request(request, create_body(""), timeout).await?;
-        WitnessStream::new(response, timeout)
+        match self.connection.send_request(request, create_body(""), timeout).await {
+            Ok(response) => {
+                WitnessStream::new(response, timeout, self.spare_buffer.clone(), shared)
+            }
+            Err(error) => {
+                // An error of the relay spends no ticket.
+                if let (Error::Api { .. }, Some((buffer, idle_buffers))) = (&error, shared) {
+                    idle_buffers.return_buffer(buffer);
+                }
+                Err(error)
+            }
+        }
+    }
+
+    /// Returns `None` if the next witness comes through the socket.
+    async fn acquire_shared_buffer(&self) -> Result<Option<(SharedBuffer, IdleBuffers)>> {
+        let Some(idle_buffers) = self.shared_buffers.clone() else { return Ok(None) };
+        let buffer = match idle_buffers.take_buffer() {
+            Some(buffer) => buffer,
+            None => match self.create_shared_buffer().await {
+                Err(error) if error.code() == Some("no_buffer_space") => return Ok(None),
+                result => result?,
+            },
+        };
+        Ok(Some((buffer, idle_buffers)))
+    }
+
+    async fn create_shared_buffer(&self) -> Result<SharedBuffer> {
+        let request = BufferRequest { socket_id: Hash(rand::random()) };
+        let listener = UnixListener::bind(request.format_address()).map_err(Error::connection)?;
+        let response = self.send_body(Method::POST, "/v1/buffers", &request).await?;
+        let BufferBody { ticket } = read_json(response).await?;
+        let buffer = SharedBuffer::accept_buffer(&listener, ticket);
+        apply_timeout(RESPONSE_TIMEOUT, buffer).await?.map_err(Error::connection)
     }
 
     fn add_epoch(&self, path: &str) -> String {

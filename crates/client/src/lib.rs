@@ -25,6 +25,8 @@ mod client;
 mod connection;
 mod error;
 mod session;
+mod shared_buffer;
+mod spare_buffer;
 pub mod types;
 mod upload;
 mod witness;

@@ -16,6 +16,12 @@ pub const EXPECTED_INSTANCE_HEADER: &str = "if-relay-instance";
 pub const ROSTER_VERSION_HEADER: &str = "relay-roster-version";
 /// The response header that carries the BLAKE3 hash of a witness.
 pub const WITNESS_ROOT_HEADER: &str = "witness-root";
+/// The content type of a read whose witness goes to a shared buffer.
+pub const PROGRESS_CONTENT_TYPE: &str = "application/x-witness-progress";
+/// The response header with that buffer's next ticket.
+pub const BUFFER_TICKET_HEADER: &str = "buffer-ticket";
+/// The response header with the length of a witness that goes to a shared buffer.
+pub const WITNESS_LENGTH_HEADER: &str = "witness-length";
 
 /// The body of every error response.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -132,6 +138,27 @@ pub struct TimelineBody {
 pub struct Pause {
     pub started_at: Timestamp,
     pub duration_us: u64,
+}
+
+/// The body of `POST /v1/buffers`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BufferRequest {
+    /// Random bytes, which name the client's socket.
+    pub socket_id: Hash,
+}
+
+impl BufferRequest {
+    /// Returns the abstract address of the Unix socket on which the client listens.
+    pub fn format_address(&self) -> String {
+        format!("\0witness-buffer-{}", self.socket_id)
+    }
+}
+
+/// The result of `POST /v1/buffers`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BufferBody {
+    pub ticket: Hash,
 }
 
 /// The body of `PUT /v1/finalized`.

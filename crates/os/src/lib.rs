@@ -1,7 +1,8 @@
-//! What the daemon's crates share of the operating system: memory for chunks, durable file
+//! What the daemon's crates share of the operating system: memory for chunks and for clients, durable file
 //! operations, and the order of writes to the disk.
 
 pub mod buffer_pool;
 pub mod commit_priority;
 pub mod files;
+pub mod shared_memory;
 mod slabs;

@@ -90,12 +90,14 @@ pub struct ApiConfig {
     pub listen_address: Address,
     /// Created with mode 0600 if it is missing.
     pub token_file: PathBuf,
+    /// The memory of all shared buffers.
+    pub shared_buffers_mib: u32,
 }
 
 impl Default for ApiConfig {
     fn default() -> Self {
         let listen_address = std::net::SocketAddr::from(([127, 0, 0, 1], 7401)).into();
-        Self { listen_address, token_file: "api.token".into() }
+        Self { listen_address, token_file: "api.token".into(), shared_buffers_mib: 128 }
     }
 }
 

@@ -99,6 +99,9 @@ pub struct ProcessArguments {
     /// Set a key in every relay's configuration, such as log.filter=debug. Repeatable.
     #[arg(long, value_name = "KEY=VALUE")]
     pub relay_config: Vec<ConfigOverride>,
+    /// Make the validators read witnesses through shared memory.
+    #[arg(long)]
+    pub shared_memory: bool,
 }
 
 #[derive(Args, Default, PartialEq)]

@@ -200,6 +200,10 @@ impl<S: ChunkScheme> Node<S> {
         self.actions.len()
     }
 
+    pub fn get_header_height(&self) -> Option<u64> {
+        self.store.get_header_height()
+    }
+
     pub fn get_status(&self) -> NodeStatus {
         NodeStatus {
             waiting_for: self.store.get_next_block_waiting_for(),

@@ -100,6 +100,8 @@ pub(super) struct WaitQuery {
 pub(super) struct ReadQuery {
     pub(super) timeout_ms: u64,
     pub(super) stream: bool,
+    /// Lets the relay write the witness to a shared buffer.
+    pub(super) ticket: Option<witness_commitment::Hash>,
 }
 
 impl WaitQuery {

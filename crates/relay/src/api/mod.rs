@@ -17,6 +17,7 @@ mod read_priority;
 mod read_times;
 mod response_slots;
 mod server;
+mod shared_buffers;
 mod signing_status;
 mod upload;
 mod waiters;
@@ -48,6 +49,7 @@ use self::pauses::Pauses;
 use self::read_priority::ReadPriority;
 use self::read_times::ReadTimes;
 use self::response_slots::ResponseSlots;
+use self::shared_buffers::SharedBuffers;
 use self::upload::UploadBudget;
 pub(crate) use self::waiters::{Interest, Waiters};
 use crate::Config;
@@ -69,6 +71,7 @@ struct Api {
     instance: String,
     upload_budget: UploadBudget,
     response_slots: ResponseSlots,
+    shared_buffers: Arc<SharedBuffers>,
     disk_read_slots: Arc<Semaphore>,
     read_priority: ReadPriority,
     read_times: ReadTimes,
@@ -107,6 +110,7 @@ pub(crate) fn start_servers(config: &Config, relay: Arc<Relay>) -> anyhow::Resul
         instance: format!("{:016x}", rand::random::<u64>()),
         upload_budget: UploadBudget::default(),
         response_slots: ResponseSlots::default(),
+        shared_buffers: Arc::new(SharedBuffers::new(config.api.shared_buffers_mib)),
         disk_read_slots: Arc::new(Semaphore::new(witness_body::DISK_READS_MAX)),
         read_priority: ReadPriority::default(),
         read_times: ReadTimes::default(),
@@ -151,6 +155,7 @@ fn build_api_routes() -> Router<Arc<Api>> {
         .route("/v1/chain", get(chain::get_chain).put(chain::put_chain))
         .route("/v1/roster", get(chain::get_roster).put(chain::put_roster))
         .route("/v1/ready", post(chain::force_readiness))
+        .route("/v1/buffers", post(shared_buffers::post_buffer))
         .route("/v1/peers", get(monitoring::list_peers))
         .route("/v1/status", get(monitoring::get_status))
         .route("/v1/timeline/{height}", get(monitoring::list_timelines))

@@ -9,9 +9,10 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use tokio::time::{Instant, timeout_at};
 use witness_client::types::{
-    CommitmentBody, PinBody, RelayEvent, VerdictBody, WITNESS_ROOT_HEADER,
+    BUFFER_TICKET_HEADER, CommitmentBody, PROGRESS_CONTENT_TYPE, PinBody, RelayEvent, VerdictBody,
+    WITNESS_LENGTH_HEADER, WITNESS_ROOT_HEADER,
 };
-use witness_commitment::Commitment;
+use witness_commitment::{Commitment, Hash};
 use witness_protocol::{BlockId, PinError, ReadResult, VerdictError, WaitingFor, WitnessState};
 
 use super::extract::{JsonBody, Path, Query, ReadQuery, WaitQuery};
@@ -19,7 +20,7 @@ use super::half_close::cancel_on_eof;
 use super::read_priority::is_newest_block;
 use super::response_slots::{RESPONSES_MAX, ResponseSlot};
 use super::server::ConnectionCloser;
-use super::witness_body::{create_witness_body, is_stored_body_intact};
+use super::witness_body::{WitnessReader, is_stored_body_intact};
 use super::{Api, ApiError, ApiState, Cause, Interest, describe_commitment};
 use crate::engine_handle::RelayNode;
 
@@ -55,13 +56,26 @@ pub(super) async fn get_witness(
             break (commitment, slot);
         }
     };
-    let headers = [
-        (CONTENT_TYPE.as_str(), "application/octet-stream".to_owned()),
-        (CONTENT_LENGTH.as_str(), commitment.witness_len.to_string()),
-        (WITNESS_ROOT_HEADER, commitment.witness_root.to_string()),
+    let Commitment { witness_root, witness_len, .. } = commitment;
+    let writer = query.ticket.and_then(|it| api.shared_buffers.start_write(it, witness_len));
+    let reader = WitnessReader::new(api, commitment, query.stream, deadline, slot);
+    let format_headers = |content_type: &str, content_len: u64| {
+        [
+            (CONTENT_TYPE.as_str(), content_type.to_owned()),
+            (CONTENT_LENGTH.as_str(), content_len.to_string()),
+            (WITNESS_ROOT_HEADER, witness_root.to_string()),
+        ]
+    };
+    let Some(writer) = writer else {
+        let headers = format_headers("application/octet-stream", witness_len);
+        return Ok((headers, reader.into_body()).into_response());
+    };
+    let headers = format_headers(PROGRESS_CONTENT_TYPE, commitment.get_chunk_count().into());
+    let buffer_headers = [
+        (WITNESS_LENGTH_HEADER, witness_len.to_string()),
+        (BUFFER_TICKET_HEADER, writer.next_ticket.to_string()),
     ];
-    let body = create_witness_body(api, commitment, query.stream, deadline, slot);
-    Ok((headers, body).into_response())
+    Ok((headers, buffer_headers, reader.into_progress_body(writer)).into_response())
 }
 
 async fn wait_for_witness(
@@ -141,7 +155,7 @@ async fn wait_for_commitment(
         .map_err(|state| ApiError::commitment_not_available(state, find_rejected_root(api, block)))
 }
 
-fn find_rejected_root(api: &Api, block: BlockId) -> Option<witness_commitment::Hash> {
+fn find_rejected_root(api: &Api, block: BlockId) -> Option<Hash> {
     api.relay.engine.query_node(|node| node.find_rejected_root(block))
 }
 

@@ -23,7 +23,7 @@ pub(super) struct ReadPriority(Mutex<Option<Instant>>);
 
 /// Returns whether no header is higher than `block`.
 pub(super) fn is_newest_block(node: &RelayNode, block: BlockId) -> bool {
-    Some(block.height) >= node.get_status().header_height
+    Some(block.height) >= node.get_header_height()
 }
 
 impl Api {

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use bytes::Bytes;
+use futures_util::stream::try_unfold;
 use tokio::time::{Instant, timeout_at};
 use tracing::warn;
 use witness_body_store::{BodyCache, READ_RETRY_DELAY, is_transient_error};
@@ -20,6 +21,7 @@ use witness_protocol::{BlockId, ReadResult, WitnessState};
 use witness_transport::warn_about_peer;
 
 use super::response_slots::{IdleCause, ResponseSlot};
+use super::shared_buffers::BufferWriter;
 use super::{Api, ApiError, Cause, Interest, run_blocking};
 use crate::engine_handle::RelayNode;
 
@@ -27,6 +29,8 @@ use crate::engine_handle::RelayNode;
 pub(super) const DISK_READS_MAX: usize = 2;
 
 const CHUNKS_PER_BATCH: u32 = 4;
+/// A batch for a shared buffer is copied at once, in 0.25 ms, so it pins no memory.
+const CHUNKS_PER_COPY: u32 = 32;
 
 /// A response that has overtaken the download lets chunks accumulate for this long, instead of
 /// waking itself and its client for each one.
@@ -38,7 +42,7 @@ const CHUNK_WAIT_MIN: Duration = Duration::from_secs(2);
 /// A request waits for the verification of a file until its `timeout_ms` ends, and at least this long.
 const VERIFICATION_WAIT_MIN: Duration = Duration::from_secs(20);
 
-struct WitnessReader {
+pub(super) struct WitnessReader {
     api: Arc<Api>,
     block: BlockId,
     commitment: Commitment,
@@ -61,34 +65,62 @@ impl AsRef<[u8]> for LastChunk {
     }
 }
 
-/// Returns the bytes of `commitment`. An error in the stream aborts the response.
-pub(super) fn create_witness_body(
-    api: Arc<Api>,
-    commitment: Commitment,
-    is_streamed: bool,
-    deadline: Instant,
-    slot: Arc<ResponseSlot>,
-) -> Body {
-    let block = BlockId::from(&commitment);
-    let batch = VecDeque::new();
-    let reader =
-        WitnessReader { api, block, commitment, is_streamed, deadline, next_index: 0, batch, slot };
-    reader.slot.mark_idle(IdleCause::Client);
-    Body::from_stream(futures_util::stream::try_unfold(reader, async |mut reader| {
-        reader.read_bytes().await.map(|bytes| bytes.map(|bytes| (bytes, reader)))
-    }))
-}
-
 impl WitnessReader {
-    async fn read_bytes(&mut self) -> Result<Option<Bytes>, ApiError> {
-        let chunk_count = self.commitment.get_chunk_count();
+    pub(super) fn new(
+        api: Arc<Api>,
+        commitment: Commitment,
+        is_streamed: bool,
+        deadline: Instant,
+        slot: Arc<ResponseSlot>,
+    ) -> Self {
+        let (block, batch) = (BlockId::from(&commitment), VecDeque::new());
+        slot.mark_idle(IdleCause::Client);
+        Self { api, block, commitment, is_streamed, deadline, next_index: 0, batch, slot }
+    }
+
+    /// Returns the bytes of the witness. An error in the stream aborts the response.
+    pub(super) fn into_body(self) -> Body {
+        Body::from_stream(try_unfold(self, async |mut reader| {
+            reader.read_bytes().await.map(|bytes| bytes.map(|bytes| (bytes, reader)))
+        }))
+    }
+
+    /// Like [`Self::into_body`], but each chunk goes to `writer`, and then adds a zero byte to the body.
+    pub(super) fn into_progress_body(self, writer: BufferWriter) -> Body {
+        Body::from_stream(try_unfold(Some((self, writer)), async |state| {
+            let Some((mut reader, writer)) = state else { return Ok::<_, ApiError>(None) };
+            if reader.next_index > 0 {
+                // No full socket ever makes this response yield, to its own flush or to other calls.
+                tokio::task::yield_now().await;
+            }
+            reader.fill_batch(CHUNKS_PER_COPY).await?;
+            let progress = vec![0; reader.batch.len()];
+            reader.next_index += reader.batch.len() as u32;
+            reader.batch.drain(..).for_each(|chunk| writer.write_chunk(&chunk));
+            if reader.next_index < reader.commitment.get_chunk_count() {
+                return Ok(Some((progress, Some((reader, writer)))));
+            }
+            writer.finish_write();
+            reader.api.record_read_completion(reader.block);
+            Ok(Some((progress, None)))
+        }))
+    }
+
+    /// Leaves `batch` empty only after the last chunk.
+    async fn fill_batch(&mut self, count_max: u32) -> Result<(), ApiError> {
         let started_at = Instant::now();
-        while self.batch.is_empty() && self.next_index < chunk_count {
+        while self.batch.is_empty() && self.next_index < self.commitment.get_chunk_count() {
             self.slot.mark_busy();
             self.api.apply_read_priority(self.block, self.next_index).await;
-            self.batch = self.fetch_batch(started_at).await?.into();
+            self.batch = self.fetch_batch(count_max, started_at).await?.into();
             self.slot.mark_idle(IdleCause::Client);
         }
+        Ok(())
+    }
+
+    async fn read_bytes(&mut self) -> Result<Option<Bytes>, ApiError> {
+        let chunk_count = self.commitment.get_chunk_count();
+        self.fill_batch(CHUNKS_PER_BATCH).await?;
         let Some(chunk) = self.batch.pop_front() else { return Ok(None) };
         self.next_index += 1;
         if self.next_index < chunk_count {
@@ -99,10 +131,14 @@ impl WitnessReader {
     }
 
     /// Returns the chunks from `next_index` on, or none if the call must be repeated.
-    async fn fetch_batch(&self, first_call_at: Instant) -> Result<Vec<VerifiedChunk>, ApiError> {
+    async fn fetch_batch(
+        &self,
+        count_max: u32,
+        first_call_at: Instant,
+    ) -> Result<Vec<VerifiedChunk>, ApiError> {
         let Self { ref api, block, commitment, next_index, .. } = *self;
         let query = |node: &RelayNode| {
-            match node.read_chunks(block, next_index, CHUNKS_PER_BATCH as usize) {
+            match node.read_chunks(block, next_index, count_max as usize) {
                 ReadResult::Pending(state) => Err(state),
                 // A schedule update can give the block another commitment in mid-response.
                 _ if node.get_commitment(block).map(|known| known.commitment)
@@ -144,7 +180,7 @@ impl WitnessReader {
         {
             return Ok(chunks);
         }
-        let indexes = next_index..commitment.get_chunk_count().min(next_index + CHUNKS_PER_BATCH);
+        let indexes = next_index..commitment.get_chunk_count().min(next_index + count_max);
         let read =
             move |cache: &BodyCache| read_stored_chunks(cache, commitment, indexes)?.collect();
         let deadline = self.deadline.max(first_call_at + CHUNK_WAIT_MIN);

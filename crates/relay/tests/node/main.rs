@@ -31,6 +31,7 @@ mod session_faults;
 mod session_lost_disks;
 mod session_model;
 mod session_rollbacks;
+mod shared_buffers;
 mod signer;
 mod signing_imports;
 mod signing_migration;

@@ -49,6 +49,7 @@ pub fn enter_namespace(path: &Path) -> Result<()> {
 
 pub struct Namespaces {
     files: Vec<File>,
+    hub_file: File,
 }
 
 impl Namespaces {
@@ -56,8 +57,7 @@ impl Namespaces {
     pub fn create(plan: &Plan) -> Result<Self> {
         ensure!(plan.nodes.len() < HUB_OFFSET, "netns has addresses for {HUB_OFFSET} nodes");
         let files = plan.nodes.iter().map(|_| enter_new_namespace()).collect::<Result<_>>()?;
-        let namespaces = Self { files };
-        enter_new_namespace()?;
+        let namespaces = Self { files, hub_file: enter_new_namespace()? };
         fs::write("/proc/sys/net/ipv4/ip_forward", "1").context("cannot enable forwarding")?;
 
         let mut script = "link set lo up\n".to_owned();
@@ -88,6 +88,22 @@ impl Namespaces {
     /// Returns a path through which another process can enter the node's namespace.
     pub fn get_path(&self, node: usize) -> PathBuf {
         format!("/proc/{}/fd/{}", std::process::id(), self.files[node].as_raw_fd()).into()
+    }
+
+    /// Runs `future` so that the sockets that it creates are in the node's namespace.
+    pub async fn run_future_inside<T>(&self, node: usize, future: impl Future<Output = T>) -> T {
+        let enter = |file: &File| {
+            rustix::thread::move_into_link_name_space(file.as_fd(), None)
+                .expect("the runner has created this namespace")
+        };
+        let mut future = std::pin::pin!(future);
+        std::future::poll_fn(|context| {
+            enter(&self.files[node]);
+            let result = future.as_mut().poll(context);
+            enter(&self.hub_file);
+            result
+        })
+        .await
     }
 
     /// Starts or ends a partition or a throttle. Other faults have no effect on the network.

@@ -36,6 +36,7 @@ pub struct Testnet {
     pub recorder: Recorder,
     /// The relays of this host, in the order of their indexes.
     pub relays: Vec<Relay>,
+    pub has_shared_memory: bool,
 }
 
 impl Testnet {
@@ -97,7 +98,8 @@ impl Testnet {
             let client = Client::new(&api_address, &files.api_token)?;
             relays.push(Relay::new(index, client, launch_options, recorder.clone(), keys.clone()));
         }
-        Ok(Self { plan, layout, namespaces, keys, recorder, relays })
+        let has_shared_memory = arguments.processes.shared_memory;
+        Ok(Self { plan, layout, namespaces, keys, recorder, relays, has_shared_memory })
     }
 
     pub fn build_roster(&self, roster_index: usize) -> Roster {

@@ -40,6 +40,7 @@ const CATCH_UP_READ_COUNT: usize = 4;
 struct Validator<'a> {
     run: &'a Run,
     relay: &'a Relay,
+    read_client: witness_client::Client,
     chain: ChainState<'a>,
     catch_up_slots: Semaphore,
 }
@@ -48,8 +49,17 @@ struct Validator<'a> {
 pub async fn run_validator(run: &Run, relay: &Relay) -> Result<()> {
     let plan = &run.testnet.plan;
     let chain = ChainState::new(run, relay);
-    let validator =
-        Validator { run, relay, chain, catch_up_slots: Semaphore::new(CATCH_UP_READ_COUNT) };
+    let read_client = match run.testnet.has_shared_memory {
+        true => relay.client.with_shared_memory(),
+        false => relay.client.clone(),
+    };
+    let validator = Validator {
+        run,
+        relay,
+        read_client,
+        chain,
+        catch_up_slots: Semaphore::new(CATCH_UP_READ_COUNT),
+    };
     let updates = plan.schedule_updates.iter().map(|update| validator.follow_schedule(update));
     let blocks = plan.blocks.iter().map(|block| validator.follow_block(block));
     let readers = readers::run_readers(run, relay).map(Ok);
@@ -151,9 +161,12 @@ impl Validator<'_> {
         block: &Block,
         timeout: Duration,
     ) -> witness_client::Result<(Hash, Content, bool)> {
-        let client = &self.relay.client;
-        let mut stream =
-            client.stream_witness(block.height, Hash(block.block_hash), timeout).await?;
+        let call = self.read_client.stream_witness(block.height, Hash(block.block_hash), timeout);
+        let testnet = &self.run.testnet;
+        let mut stream = match testnet.namespaces.as_ref().filter(|_| testnet.has_shared_memory) {
+            Some(namespaces) => namespaces.run_future_inside(self.relay.index, call).await?,
+            None => call.await?,
+        };
         let mut checker = Box::new(WitnessChecker::new(block, stream.witness_len));
         while let Some(bytes) = stream.read_bytes().await? {
             checker.append_bytes(&bytes);
