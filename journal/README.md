@@ -15,6 +15,7 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [mesh-priorities](mesh-priorities.md) | The order and the rate of replies in a mesh |
 | [overload](overload.md) | Priorities and backpressure above capacity |
 | [rounds](rounds.md) | Rounds of the event loop are long only in the middle of a download |
+| [io-threads](io-threads.md) | Reads and writes are jobs that move to other threads under load; the own TLS record layer stays |
 | [busy-hosts](busy-hosts.md) | The queue at each peer and the size of requests follow the request window |
 | [wire-protocol-3](wire-protocol-3.md) | Permanent base frames, and extensions per connection |
 | [commitment](commitment.md) | A BLAKE3 root, with chunks that verify alone |

@@ -36,7 +36,7 @@ libfuzzer_sys::fuzz_target!(|input: Input| {
         path.resize(commitment.get_path_len(index).unwrap_or(0), 0);
     }
     let bytes = apply_edits(original.get_bytes(), &input.chunk_edits).into();
-    let chunk = RawChunk { index, path: path.into(), bytes };
+    let chunk = RawChunk::new(index, path.into(), bytes);
     let is_original = chunk == original.to_raw() && announcement == *witness.announcement;
     match verify_chunk(&commitment, chunk) {
         Ok(verified) if commitment.witness_root == original.get_witness_root() => {

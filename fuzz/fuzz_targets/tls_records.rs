@@ -6,22 +6,24 @@ use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use rustls::ConnectionTrafficSecrets;
 use witness_fuzz::{Edit, apply_edits};
 use witness_transport::DialHint;
-use witness_transport::record::{RecordLayer, TrafficKey, get_plaintext_len, get_record_len};
+use witness_transport::record::{
+    RecordOpener, RecordSealer, TrafficKey, create_record_layer, get_plaintext_len, get_record_len,
+};
 
 const KEY: [u8; 32] = [1; 32];
 const IV: [u8; 12] = [2; 12];
 
-fn create_layer() -> RecordLayer {
+fn create_layer() -> (RecordSealer, RecordOpener) {
     let create_key = || {
         let secrets = ConnectionTrafficSecrets::Chacha20Poly1305 { key: KEY.into(), iv: IV.into() };
         TrafficKey::new((0, secrets), [3; 32]).unwrap()
     };
-    RecordLayer::new(create_key(), create_key())
+    create_record_layer(create_key(), create_key())
 }
 
 /// Returns the content of the records before the first error.
 fn read_content(mut stream: &[u8]) -> Vec<u8> {
-    let (mut layer, mut content) = (create_layer(), Vec::new());
+    let (mut layer, mut content) = (create_layer().1, Vec::new());
     while let Some(record) = get_record_len(stream).and_then(|len| stream.split_off(..len)) {
         let Ok(len) = get_plaintext_len(record.len()) else { break };
         let mut plaintext = vec![0; len];
@@ -46,7 +48,7 @@ libfuzzer_sys::fuzz_target!(|input: (Vec<&[u8]>, Vec<Edit>, &[u8])| {
     DialHint::parse_client_hello(raw);
     assert!(raw.starts_with(&read_content(&seal_plaintext(raw))));
 
-    let (mut layer, mut stream) = (create_layer(), Vec::new());
+    let (mut layer, mut stream) = (create_layer().0, Vec::new());
     contents.iter().for_each(|content| layer.seal_records(content, &mut stream));
     let (expected, received) = (contents.concat(), read_content(&apply_edits(&stream, &edits)));
     assert!(expected.starts_with(&received) && (!edits.is_empty() || received == expected));

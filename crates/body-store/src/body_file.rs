@@ -138,6 +138,7 @@ impl BodyReader {
         self.file.read_exact_at(&mut entry, entry_offset)?;
         let path_len = usize::from(entry[0]).min(PATH_HASHES_MAX) * HASH_LEN;
         Ok(RawChunk {
+            hashed: None,
             index,
             path: Bytes::copy_from_slice(&entry[1..][..path_len]),
             bytes: bytes.freeze(),

@@ -5,7 +5,7 @@ use std::fmt;
 use bytes::Bytes;
 
 use crate::tree::{self, NODE_LEN};
-use crate::{Commitment, Hash};
+use crate::{Commitment, Hash, HashedChunk, hash_chunk};
 
 /// The length in bytes of every chunk but the last, which may be shorter (`journal/commitment.md`).
 pub const CHUNK_LEN: usize = 65_536;
@@ -22,6 +22,22 @@ pub struct RawChunk {
     pub path: Bytes,
     /// The witness bytes.
     pub bytes: Bytes,
+    /// The result of [`Self::hash_bytes`]. It is ignored unless it is that of `index` and `bytes`.
+    pub hashed: Option<Box<HashedChunk>>,
+}
+
+impl RawChunk {
+    /// Returns a chunk that is not hashed yet.
+    pub fn new(index: u32, path: Bytes, bytes: Bytes) -> Self {
+        Self { index, path, bytes, hashed: None }
+    }
+
+    /// Does nearly all work of [`verify_chunk`] in advance, on any thread and without the commitment.
+    pub fn hash_bytes(&mut self) {
+        self.hashed = (1..=CHUNK_LEN)
+            .contains(&self.bytes.len())
+            .then(|| Box::new(hash_chunk(self.index, self.bytes.clone())));
+    }
 }
 
 /// Bytes that are at their index in the witness with a given root. Cloning does not copy them.
@@ -54,7 +70,10 @@ impl Commitment {
 }
 
 /// Checks that `chunk` is part of the witness of `commitment`. No input causes a panic or an allocation.
-pub fn verify_chunk(commitment: &Commitment, chunk: RawChunk) -> Result<VerifiedChunk, ChunkError> {
+pub fn verify_chunk(
+    commitment: &Commitment,
+    mut chunk: RawChunk,
+) -> Result<VerifiedChunk, ChunkError> {
     let index = chunk.index;
     let Some((chunk_len, path_len)) =
         commitment.get_chunk_len(index).zip(commitment.get_path_len(index))
@@ -78,12 +97,10 @@ pub fn verify_chunk(commitment: &Commitment, chunk: RawChunk) -> Result<Verified
             actual: chunk.path.len(),
         });
     }
-    let witness_root = tree::compute_root(
-        index,
-        commitment.get_leaf_count(),
-        &chunk.bytes,
-        chunk.path.as_chunks().0,
-    );
+    let leaf = chunk.hashed.take().and_then(|hashed| hashed.find_leaf(&chunk));
+    let leaf = leaf.unwrap_or_else(|| tree::hash_leaf(index, &chunk.bytes));
+    let witness_root =
+        tree::compute_root(index, commitment.get_leaf_count(), leaf, chunk.path.as_chunks().0);
     if witness_root != commitment.witness_root {
         return Err(ChunkError::RootMismatch { index });
     }

@@ -2,21 +2,26 @@
 
 use std::fmt;
 
-use blake3::hazmat::{ChainingValue, HasherExt};
 use bytes::Bytes;
 use rayon::prelude::*;
 
-use crate::tree::{self, Tree};
+use crate::tree::{self, Leaf, Tree};
 use crate::{CHUNK_LEN, Hash, RawChunk, VerifiedChunk};
 
 /// A chunk and its hash. It owns the bytes, so the hash cannot be paired with other bytes.
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct HashedChunk {
     index: u32,
     bytes: Bytes,
-    chaining_value: ChainingValue,
-    /// For index 0, the witness root in case no chunk follows. BLAKE3 finalizes a root differently.
-    single_chunk_root: Option<Hash>,
+    leaf: Leaf,
+}
+
+impl HashedChunk {
+    /// Returns the hash if it is that of `chunk`. Both hold the buffer, so equal addresses have equal bytes.
+    pub(crate) fn find_leaf(&self, chunk: &RawChunk) -> Option<Leaf> {
+        (self.index == chunk.index && std::ptr::eq::<[u8]>(&*self.bytes, &*chunk.bytes))
+            .then_some(self.leaf)
+    }
 }
 
 /// Why hashed chunks do not form a witness.
@@ -40,9 +45,7 @@ pub fn hash_chunk(index: u32, bytes: Bytes) -> HashedChunk {
         "chunk {index} has {} bytes: expected 1 to {CHUNK_LEN}",
         bytes.len()
     );
-    let hasher = tree::absorb_chunk(index, &bytes);
-    let single_chunk_root = (index == 0).then(|| Hash(hasher.finalize().into()));
-    HashedChunk { index, bytes, chaining_value: hasher.finalize_non_root(), single_chunk_root }
+    HashedChunk { index, leaf: tree::hash_leaf(index, &bytes), bytes }
 }
 
 /// Returns the root of the witness that consists of `chunks`, and the chunks ordered by index.
@@ -63,13 +66,15 @@ pub fn assemble_witness(
     let Some(first_chunk) = chunks.first() else {
         return Ok((Hash(blake3::hash(&[]).into()), Vec::new()));
     };
-    let tree = Tree::build(chunks.iter().map(|chunk| chunk.chaining_value).collect());
-    let witness_root =
-        tree.get_root().or(first_chunk.single_chunk_root).expect("the first chunk has index 0");
+    let tree = Tree::build(chunks.iter().map(|chunk| chunk.leaf.chaining_value).collect());
+    let witness_root = tree
+        .get_root()
+        .or(first_chunk.leaf.single_chunk_root)
+        .expect("the first chunk has index 0");
     let verified_chunks = chunks.into_iter().map(|HashedChunk { index, bytes, .. }| {
         VerifiedChunk::from_hashed(
             witness_root,
-            RawChunk { index, path: tree.build_path(index).into(), bytes },
+            RawChunk::new(index, tree.build_path(index).into(), bytes),
         )
     });
     Ok((witness_root, verified_chunks.collect()))

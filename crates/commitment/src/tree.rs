@@ -16,13 +16,22 @@ pub(crate) const NODE_LEN: usize = blake3::OUT_LEN;
 // A chunk is a subtree only if it consists of 2^n of BLAKE3's own 1 KiB chunks.
 const _: () = assert!(CHUNK_LEN.is_power_of_two() && CHUNK_LEN >= blake3::CHUNK_LEN);
 
-/// Returns a hasher that has absorbed the chunk at `index`.
+/// The hash of one chunk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Leaf {
+    pub(crate) chaining_value: ChainingValue,
+    /// For index 0, the witness root in case no chunk follows. BLAKE3 finalizes a root differently.
+    pub(crate) single_chunk_root: Option<Hash>,
+}
+
+/// Hashes the chunk at `index`.
 ///
 /// `bytes` must have 1 to [`CHUNK_LEN`] bytes: otherwise `blake3::hazmat` may panic.
-pub(crate) fn absorb_chunk(index: u32, bytes: &[u8]) -> Hasher {
+pub(crate) fn hash_leaf(index: u32, bytes: &[u8]) -> Leaf {
     let mut hasher = Hasher::new();
     hasher.set_input_offset(u64::from(index) * CHUNK_LEN as u64).update(bytes);
-    hasher
+    let single_chunk_root = (index == 0).then(|| Hash(hasher.finalize().into()));
+    Leaf { chaining_value: hasher.finalize_non_root(), single_chunk_root }
 }
 
 /// The position of one path entry.
@@ -44,14 +53,13 @@ pub(crate) fn list_siblings(index: u32, leaf_count: u64) -> impl Iterator<Item =
 pub(crate) fn compute_root(
     index: u32,
     leaf_count: u64,
-    bytes: &[u8],
+    leaf: Leaf,
     path: &[ChainingValue],
 ) -> Hash {
-    let hasher = absorb_chunk(index, bytes);
-    if path.is_empty() {
-        return Hash(hasher.finalize().into());
+    if let Some(root) = leaf.single_chunk_root.filter(|_| path.is_empty()) {
+        return root;
     }
-    let mut node = hasher.finalize_non_root();
+    let mut node = leaf.chaining_value;
     for (entry_index, (sibling, entry)) in list_siblings(index, leaf_count).zip(path).enumerate() {
         let (left, right) =
             if sibling.index.is_multiple_of(2) { (entry, &node) } else { (&node, entry) };

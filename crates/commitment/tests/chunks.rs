@@ -100,7 +100,7 @@ fn rejects_interior_nodes_as_witness_bytes() {
     let (_, chunks) = split_witness(witness.clone());
     let bytes = Bytes::from([&chunks[1].get_path()[..], &chunks[0].get_path()[..]].concat());
     let commitment = Commitment { witness_len: 64, ..build_commitment(&witness) };
-    let result = verify_chunk(&commitment, RawChunk { index: 0, path: Bytes::new(), bytes });
+    let result = verify_chunk(&commitment, RawChunk::new(0, Bytes::new(), bytes));
     assert_eq!(result, Err(ChunkError::RootMismatch { index: 0 }));
 }
 
@@ -122,7 +122,7 @@ fn rejects_extreme_lengths_and_indexes_without_panicking() {
             } else {
                 ChunkError::IndexOutOfRange { index, chunk_count }
             };
-            assert_eq!(verify_chunk(&commitment, RawChunk { index, path, bytes }), Err(expected));
+            assert_eq!(verify_chunk(&commitment, RawChunk::new(index, path, bytes)), Err(expected));
         }
     }
 }
@@ -160,6 +160,24 @@ proptest! {
         if !chunk.path.is_empty() {
             let path = flip_bit(&chunk.path, bit_selector);
             prop_assert_eq!(&verify_chunk(&commitment, RawChunk { path, ..chunk }), &expected);
+        }
+    }
+
+    #[test]
+    fn uses_an_earlier_hash_only_for_its_own_index_and_bytes(seed: u64, len in 1..LEN_MAX, selector: Index, bit_selector: Index) {
+        let (commitment, chunk) = select_chunk(seed, len, selector);
+        let hash_bytes = |mut chunk: RawChunk| { chunk.hash_bytes(); chunk };
+        let (hashed, expected) = (hash_bytes(chunk.clone()), verify_chunk(&commitment, chunk.clone()));
+        prop_assert!(expected.is_ok() && hashed.hashed.is_some());
+        prop_assert_eq!(&verify_chunk(&commitment, hashed.clone()), &expected);
+
+        let altered = RawChunk { bytes: flip_bit(&chunk.bytes, bit_selector), ..hashed };
+        prop_assert!(verify_chunk(&commitment, altered.clone()).is_err());
+        prop_assert!(verify_chunk(&commitment, hash_bytes(altered)).is_err());
+        let moved = hash_bytes(RawChunk { index: u32::MAX, ..chunk.clone() });
+        prop_assert_eq!(&verify_chunk(&commitment, RawChunk { index: chunk.index, ..moved }), &expected);
+        for bytes in [Bytes::new(), vec![0; CHUNK_LEN + 1].into()] {
+            prop_assert_eq!(hash_bytes(RawChunk { bytes, ..chunk.clone() }).hashed, None);
         }
     }
 

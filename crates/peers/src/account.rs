@@ -230,6 +230,12 @@ impl Account {
         self.get_budget_credit_bytes(now).max(probe_bytes)
     }
 
+    /// Useful chunks earn it, and the unused wasted budget covers it, so it stays within P5.
+    pub fn get_read_ahead_bytes(&self, now: Timestamp) -> u64 {
+        let bytes = self.earned_bytes.min(self.wasted.get_balance(now));
+        if self.is_in_good_standing(now) { bytes } else { 0 }
+    }
+
     fn get_budget_credit_bytes(&self, now: Timestamp) -> u64 {
         (self.wasted.get_balance(now) + self.earned_bytes) * CREDIT_PERCENT / 100
     }

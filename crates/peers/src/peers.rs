@@ -639,6 +639,11 @@ impl Peers {
         }
     }
 
+    /// Returns how many bytes of the peer may be read and hashed before any of them is charged.
+    pub fn get_read_ahead_bytes(&self, now: Timestamp, peer: PeerKey) -> u64 {
+        self.get_account(peer).map_or(0, |account| account.get_read_ahead_bytes(now))
+    }
+
     /// Returns true while the peer's only credit is a probe, or what its useful chunks have earned.
     pub fn is_wasted_budget_exhausted(&self, now: Timestamp, peer: PeerKey) -> bool {
         self.get_account(peer).is_some_and(|account| account.is_wasted_budget_exhausted(now))

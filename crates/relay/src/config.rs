@@ -16,6 +16,8 @@ use crate::keys::{read_identity_key_file, read_producer_key_files};
 
 /// Each connection has buffers, and all of them must fit beside the memory cache.
 const OBSERVER_SLOTS_MAX: usize = 256;
+/// The driver has no more jobs pending.
+pub(crate) const IO_THREADS_MAX: usize = 64;
 
 /// The content of the configuration file. [`Config::load`] makes every path absolute.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -78,6 +80,8 @@ pub struct NetworkConfig {
     pub uplink_mbit: Option<u32>,
     /// The TCP congestion control algorithm of peer connections. `None`: the relay's choice.
     pub congestion_control: Option<String>,
+    /// The threads that do all work on peer sockets. `None`: by the core count and the load.
+    pub io_threads: Option<usize>,
     /// The witness size limit of a network without a roster. `None`: 128.
     pub max_witness_mib: Option<u32>,
     /// The delivery deadline, unless the roster sets one. `None`: 1500.
@@ -291,6 +295,12 @@ impl Config {
         {
             bail!(
                 "identity {identity} is in network.trusted_peers, but not in network.private_peers"
+            );
+        }
+        if let Some(count) = network.io_threads {
+            ensure!(
+                count <= IO_THREADS_MAX,
+                "network.io_threads is {count}: expected 0 to {IO_THREADS_MAX}"
             );
         }
         ensure!(

@@ -9,7 +9,7 @@ use witness_protocol::{Event, Roster, Timestamp};
 use witness_transport::{Connection, ConnectorHost, Endpoint};
 
 use crate::config::{Config, ConfigFiles};
-use crate::driver::{Command, DriverHandle};
+use crate::driver_handle::{Command, DriverHandle};
 use crate::engine_handle::EngineHandle;
 
 pub(crate) struct RelayConnectorHost {

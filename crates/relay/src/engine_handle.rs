@@ -6,6 +6,9 @@ use std::time::{Instant, SystemTime, UNIX_EPOCH};
 use parking_lot::Mutex;
 use witness_protocol::{Blake3Chunks, Engine, Event, Node, Timestamp};
 
+/// A socket's token is its connection ID.
+const WAKER_TOKEN: mio::Token = mio::Token(usize::MAX);
+
 pub(crate) type RelayNode = Node<Blake3Chunks>;
 
 /// A monotonic clock that starts at the Unix time, and follows no later step of the wall clock.
@@ -47,13 +50,13 @@ pub(crate) struct EngineHandle {
 }
 
 impl EngineHandle {
-    /// Changes wake the `poll` of the driver with [`crate::driver::WAKER_TOKEN`].
+    /// Changes wake the `poll` of the driver with `WAKER_TOKEN`.
     pub(crate) fn new(
         engine: Box<dyn Engine<Blake3Chunks>>,
         clock: Clock,
         poll: &mio::Poll,
     ) -> io::Result<Self> {
-        let driver_waker = mio::Waker::new(poll.registry(), crate::driver::WAKER_TOKEN)?;
+        let driver_waker = mio::Waker::new(poll.registry(), WAKER_TOKEN)?;
         Ok(Self { engine: Mutex::new(engine), driver_waker, clock })
     }
 

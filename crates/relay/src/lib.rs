@@ -8,6 +8,7 @@ mod connector_host;
 mod data_directory;
 pub mod delay_cause;
 mod driver;
+mod driver_handle;
 mod engine_handle;
 pub mod files;
 mod host_usage;
@@ -19,6 +20,7 @@ mod reload;
 mod runtime;
 pub mod signer;
 mod sockets;
+mod state;
 mod storage;
 mod unused_marker;
 

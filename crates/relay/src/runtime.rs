@@ -7,6 +7,7 @@
 //! | `lookup`, on demand | one host name's resolution |
 //! | `log` | standard error |
 //! | `driver` | peer sockets and the core's actions |
+//! | `io-N`, under high load | decrypting, hashing and encrypting for the driver |
 //! | `host-usage` | samples of the kernel's CPU accounting |
 //! | `records` | commits of the record store |
 //! | `body-writer`, `body-reader` | the disk cache |
@@ -35,21 +36,21 @@ use witness_protocol::{
 use witness_transport::Connector;
 
 use crate::api::{self, EventLog, Waiters};
-use crate::config::{Config, ConfigFiles, NetworkConfig};
+use crate::config::{Config, ConfigFiles};
 use crate::config_warnings::list_start_warnings;
 use crate::connector_host::{RelayConnectorHost, create_endpoint};
-use crate::driver::{Command, Driver, DriverHandle};
+use crate::driver::Driver;
+use crate::driver_handle::{Command, DriverHandle};
 use crate::engine_handle::{Clock, EngineHandle};
-use crate::host_usage::HostSamples;
 use crate::logging::flush_log;
 use crate::metrics::Metrics;
 use crate::reload::{ConfigLoader, reload_on_signal};
 use crate::signer::Signers;
 use crate::sockets::listen_on;
-use crate::storage::{RecordQueue, RecordStore, RelayBodyHost, Storage};
+use crate::state::Relay;
+use crate::storage::{FLUSH_TIMEOUT, RecordStore, RelayBodyHost, Storage};
 
-/// For queued writes at a stop, and then for calls in the blocking pool. Together they are under 5 s.
-pub(crate) const FLUSH_TIMEOUT: Duration = Duration::from_secs(3);
+/// For calls in the blocking pool at a stop. With `FLUSH_TIMEOUT`, it is under 5 s.
 const BLOCKING_POOL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The time from the start to the first warning that the node is not ready, and between repeats.
@@ -61,23 +62,6 @@ const BLOCKING_THREADS_MAX: usize = 64;
 /// Turns the node into the engine that runs, so that a test can alter its behavior.
 pub type EngineWrapper =
     Box<dyn FnOnce(Node<Blake3Chunks>) -> Box<dyn Engine<Blake3Chunks>> + Send>;
-
-/// What the threads of a node share.
-pub(crate) struct Relay {
-    pub(crate) engine: Arc<EngineHandle>,
-    pub(crate) driver: DriverHandle,
-    pub(crate) connector: Arc<Connector<RelayConnectorHost>>,
-    pub(crate) records: RecordQueue,
-    pub(crate) body_queue: BodyQueue,
-    pub(crate) signers: Signers,
-    pub(crate) waiters: Waiters,
-    pub(crate) events: EventLog,
-    pub(crate) metrics: Metrics,
-    pub(crate) network_config: NetworkConfig,
-    pub(crate) host_samples: Arc<HostSamples>,
-    /// The warnings that hold for the whole run.
-    pub(crate) start_warnings: Vec<String>,
-}
 
 /// Runs a node on the calling thread until SIGTERM or SIGINT, or until an error that it cannot survive.
 ///

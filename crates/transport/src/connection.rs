@@ -1,85 +1,87 @@
 //! An established connection on a non-blocking socket, for an edge-triggered event loop.
+//!
+//! It lends each of its halves to one job at a time, so frames keep their order on whichever thread
+//! the jobs run.
 
-use std::cell::RefCell;
-use std::io::{self, ErrorKind, Read, Write};
+use std::io;
+use std::sync::Arc;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use mio::net::TcpStream;
 use witness_commitment::{CHUNK_LEN, RawChunk};
 use witness_primitives::SocketSample;
-use witness_wire::{FRAME_LEN_MAX, FRAME_PREFIX_LEN, Message, RECORD_OVERHEAD_LEN};
+use witness_wire::Message;
 
 use crate::Session;
-use crate::frame::{Frame, FrameReader};
+use crate::frame::FrameReader;
 use crate::monitor::SocketMonitor;
-use crate::record::{RECORD_LEN_MAX, RecordLayer, get_plaintext_len, get_record_len};
+use crate::reader::{FinishedRead, ReadJob, Reader};
 use crate::send_queue::SendQueue;
 use crate::socket::ReceiveBuffer;
 use crate::takeover::take_over_stream;
+use crate::writer::{BATCH_CHUNKS_MAX, FinishedWrite, WriteJob, Writer};
 
-/// Chunks per write while the socket takes everything.
-const BATCH_CHUNKS_MAX: usize = 2;
-/// What a frame may take on the wire beyond its length: its prefix and one TLS record, which the core
-/// charges with it, and a share for further records.
-const FRAME_OVERHEAD_BYTES: usize = FRAME_PREFIX_LEN + RECORD_OVERHEAD_LEN;
-const FRAME_OVERHEAD_DIVISOR: usize = 128;
-/// An unfinished frame and an unfinished TLS record are shorter than this.
-const UNFRAMED_LEN_MAX: usize = 2 * FRAME_LEN_MAX;
-
-thread_local! {
-    /// All connections share these buffers, which therefore stay in the processor's cache.
-    static RECEIVED_CIPHERTEXT: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
-    static RECEIVED_PLAINTEXT: RefCell<Vec<u8>> = RefCell::new(vec![0; RECORD_LEN_MAX]);
-    static SENT_CIPHERTEXT: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
-}
+/// The most that may wait for a running write job: half a millisecond of its work.
+const WAITING_BYTES_MAX: usize = 1 << 20;
 
 pub struct Connection {
-    socket: TcpStream,
-    records: RecordLayer,
-    /// What the handshake has decrypted already.
-    early_plaintext: Vec<u8>,
-    /// The start of the next record.
-    partial_record: Vec<u8>,
-    /// What the socket did not take of the last batch.
-    unsent_ciphertext: Bytes,
-    frame_reader: FrameReader,
-    /// Bytes read from the socket that no complete frame accounts for.
+    socket: Arc<TcpStream>,
+    /// `None` while a job has it, and after an error. So is `writer`.
+    reader: Option<Box<Reader>>,
+    writer: Option<Box<Writer>>,
+    /// The value of [`Reader::unframed_len`] after the last read.
     unframed_len: usize,
     send_queue: SendQueue,
+    /// The bytes of the running write job.
+    writing_len: usize,
+    /// The bytes that the socket has taken since it last refused any, up to `WAITING_BYTES_MAX`.
+    accepted_len: usize,
     monitor: SocketMonitor,
     receive_buffer: ReceiveBuffer,
+    /// A job clears its flag when it starts, so that an event during the job is not lost.
     is_readable: bool,
+    is_writable: bool,
     /// The peer has closed. No further readiness event comes, so reads go on until the end.
     is_read_closed: bool,
-    is_writable: bool,
+    has_write_failed: bool,
 }
 
 impl Connection {
     /// Takes the socket out of the async runtime that performed the handshake.
     pub fn from_session(session: Session) -> io::Result<Self> {
         let takeover = take_over_stream(session.stream)?;
-        let socket = takeover.socket;
-        Ok(Self {
-            monitor: session.monitor,
-            receive_buffer: session.receive_buffer,
-            socket: TcpStream::from_std(socket.into_std()?),
-            records: takeover.records,
+        let reader = Reader {
+            opener: takeover.opener,
             early_plaintext: takeover.plaintext,
             partial_record: takeover.partial_record,
-            unsent_ciphertext: Bytes::new(),
             frame_reader: FrameReader::default(),
             unframed_len: session.excess_len,
+        };
+        let writer = Writer { sealer: takeover.sealer, unsent_ciphertext: Bytes::new() };
+        Ok(Self {
+            socket: Arc::new(TcpStream::from_std(takeover.socket.into_std()?)),
+            reader: Some(Box::new(reader)),
+            writer: Some(Box::new(writer)),
+            unframed_len: session.excess_len,
             send_queue: SendQueue::default(),
+            writing_len: 0,
+            accepted_len: 0,
+            monitor: session.monitor,
+            receive_buffer: session.receive_buffer,
             // The handshake may have read the first frames already.
             is_readable: true,
-            is_read_closed: false,
             is_writable: true,
+            is_read_closed: false,
+            has_write_failed: false,
         })
     }
 
+    /// # Panics
+    ///
+    /// If a job is running.
     pub fn register_socket(&mut self, poll: &mio::Poll, token: mio::Token) -> io::Result<()> {
-        let interests = mio::Interest::READABLE | mio::Interest::WRITABLE;
-        poll.registry().register(&mut self.socket, token, interests)
+        let socket = Arc::get_mut(&mut self.socket).expect("no job has started");
+        poll.registry().register(socket, token, mio::Interest::READABLE | mio::Interest::WRITABLE)
     }
 
     pub fn record_readiness(&mut self, event: &mio::event::Event) {
@@ -90,10 +92,6 @@ impl Connection {
 
     pub fn get_peer_address(&self) -> io::Result<std::net::SocketAddr> {
         self.socket.peer_addr()
-    }
-
-    pub fn is_readable(&self) -> bool {
-        self.is_readable
     }
 
     /// Stops the kernel from accepting much more, until reads have emptied the socket.
@@ -117,44 +115,32 @@ impl Connection {
         socket2::SockRef::from(&self.socket).set_linger(Some(std::time::Duration::ZERO))
     }
 
-    /// Reads up to `read_len_max` bytes in one call, and passes on each frame that is now complete.
-    /// Returns the bytes read. An error, such as the end of the stream, ends the connection.
-    pub fn read_frames(
-        &mut self,
-        read_len_max: usize,
-        mut handle_frame: impl FnMut(Frame),
-    ) -> io::Result<usize> {
-        let early_plaintext = std::mem::take(&mut self.early_plaintext);
-        self.deliver_plaintext(&early_plaintext, &mut handle_frame)?;
-        RECEIVED_CIPHERTEXT.with_borrow_mut(|buffer| {
-            let start = self.partial_record.len();
-            buffer.resize(buffer.len().max(start + read_len_max), 0);
-            buffer[..start].copy_from_slice(&self.partial_record);
-            let read_len = self.read_socket(&mut buffer[start..][..read_len_max])?;
-            let mut input = &buffer[..start + read_len];
-            while let Some(record_len) = get_record_len(input) {
-                let plaintext_len = get_plaintext_len(record_len)?;
-                let Some(record) = input.split_off(..record_len) else { break };
-                self.deliver_record(record, plaintext_len, &mut handle_frame)?;
-            }
-            input.clone_into(&mut self.partial_record);
-            Ok(read_len)
-        })
+    /// Returns whether [`Self::start_read`] would return a job.
+    pub fn is_readable(&self) -> bool {
+        self.is_readable && self.reader.is_some() && !self.has_write_failed
     }
 
-    fn read_socket(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let read_len = match self.socket.read(buffer) {
-            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
-            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
-            result => result?,
-        };
-        self.unframed_len += read_len;
-        // A short read has emptied the socket (epoll(7)), which saves the read that would block.
-        self.is_readable = read_len == buffer.len() || self.is_read_closed;
-        if !self.is_readable {
+    /// Returns the bytes that wait in the socket. The next read reports any error.
+    pub fn count_unread_bytes(&self) -> usize {
+        rustix::io::ioctl_fionread(&self.socket).unwrap_or(0) as usize
+    }
+
+    /// Returns a job that reads up to `len_max` bytes.
+    pub fn start_read(&mut self, len_max: usize) -> Option<ReadJob> {
+        let is_readable = self.is_readable();
+        let reader = self.reader.take_if(|_| is_readable)?;
+        self.is_readable = self.is_read_closed;
+        Some(ReadJob { socket: self.socket.clone(), reader, len_max })
+    }
+
+    pub fn finish_read(&mut self, FinishedRead { reader, is_drained, .. }: FinishedRead) {
+        self.unframed_len = reader.unframed_len;
+        let Some(is_drained) = is_drained else { return };
+        self.reader = Some(reader);
+        self.is_readable |= !is_drained;
+        if is_drained {
             self.receive_buffer.set_reduced((&self.socket).into(), false);
         }
-        Ok(read_len)
     }
 
     /// Returns the bytes that were read outside complete frames, for a connection that ends.
@@ -162,109 +148,61 @@ impl Connection {
         self.unframed_len
     }
 
-    /// Returns, once, the bytes read that no unfinished frame can explain, such as TLS padding.
-    pub fn take_excess_len(&mut self) -> usize {
-        let excess_len = self.unframed_len.saturating_sub(UNFRAMED_LEN_MAX);
-        self.unframed_len -= excess_len;
-        excess_len
-    }
-
-    /// A record that lies within one frame is decrypted into that frame, without a copy.
-    fn deliver_record(
-        &mut self,
-        record: &[u8],
-        plaintext_len: usize,
-        handle_frame: &mut impl FnMut(Frame),
-    ) -> io::Result<()> {
-        if let Some(output) = self.frame_reader.get_unfilled(plaintext_len) {
-            let content_len = self.records.open_record(record, output)?;
-            let frame = self.frame_reader.advance_frame(content_len);
-            return frame.map_or(Ok(()), |frame| self.deliver_frame(Ok(frame), handle_frame));
-        }
-        RECEIVED_PLAINTEXT.with_borrow_mut(|buffer| {
-            let content_len = self.records.open_record(record, &mut buffer[..plaintext_len])?;
-            self.deliver_plaintext(&buffer[..content_len], handle_frame)
-        })
-    }
-
-    fn deliver_plaintext(
-        &mut self,
-        mut plaintext: &[u8],
-        handle_frame: &mut impl FnMut(Frame),
-    ) -> io::Result<()> {
-        while let Some(frame) = self.frame_reader.read_frame(&mut plaintext) {
-            self.deliver_frame(frame, handle_frame)?;
-        }
-        Ok(())
-    }
-
-    fn deliver_frame(
-        &mut self,
-        frame: Frame,
-        handle_frame: &mut impl FnMut(Frame),
-    ) -> io::Result<()> {
-        let error = frame.as_ref().err().cloned();
-        let len = frame.as_ref().map_or(0, |frame| frame.len());
-        let wire_len = len + len / FRAME_OVERHEAD_DIVISOR + FRAME_OVERHEAD_BYTES;
-        self.unframed_len = self.unframed_len.saturating_sub(wire_len);
-        handle_frame(frame);
-        error.map_or(Ok(()), |error| Err(io::Error::other(error)))
-    }
-
-    /// Queues `message`, and writes at once if a full batch is queued.
-    pub fn queue_message(&mut self, message: &Message<RawChunk>) -> io::Result<()> {
+    pub fn queue_message(&mut self, message: &Message<RawChunk>) {
         self.send_queue.push_message(message);
-        if self.get_queued_len() >= BATCH_CHUNKS_MAX * CHUNK_LEN {
-            self.write_queued_frames()?;
-        }
-        Ok(())
     }
 
-    /// Returns the bytes that are not yet encrypted. Up to one more batch awaits the socket.
-    pub fn get_queued_len(&self) -> usize {
-        self.send_queue.get_len()
+    /// Returns the queued bytes that are neither chunks nor padding.
+    pub fn get_control_len(&self) -> usize {
+        self.send_queue.get_control_len()
+    }
+
+    /// Returns whether further frames would not share the next system call.
+    pub fn has_full_batch(&self) -> bool {
+        self.send_queue.get_len() >= BATCH_CHUNKS_MAX * CHUNK_LEN
     }
 
     /// Returns whether the socket refused the last write and has not had room since.
     pub fn is_congested(&self) -> bool {
-        !self.is_writable
+        !self.is_writable && self.writer.is_some()
     }
 
-    /// Writes until nothing is queued or the socket is full.
-    pub fn write_queued_frames(&mut self) -> io::Result<()> {
-        // Control frames cannot overtake encrypted ones, so after congestion batches are one chunk.
-        let mut bulk_count_max = BATCH_CHUNKS_MAX;
-        if !self.unsent_ciphertext.is_empty() {
-            let mut unsent = std::mem::take(&mut self.unsent_ciphertext);
-            unsent.advance(self.write_socket(&unsent)?);
-            if !unsent.is_empty() {
-                self.unsent_ciphertext = unsent;
-            }
-            bulk_count_max = 1;
+    pub fn is_writing(&self) -> bool {
+        self.writer.is_none() && !self.has_write_failed
+    }
+
+    /// Returns whether the caller should queue no more chunks. One may wait for a full socket. Behind
+    /// a running job, as many may wait as the socket has lately taken, so a slow peer holds few.
+    pub fn is_send_blocked(&self) -> bool {
+        (!self.is_writable || self.writer.is_none())
+            && self.send_queue.get_len() >= self.accepted_len.max(CHUNK_LEN)
+    }
+
+    /// Returns a job that writes all queued frames, if there are any and the socket may have room.
+    pub fn start_write(&mut self) -> Option<WriteJob> {
+        let has_frames = self.send_queue.get_len() > 0;
+        let writer = self.writer.take_if(|writer| {
+            self.is_writable && (has_frames || !writer.unsent_ciphertext.is_empty())
+        })?;
+        (self.is_writable, self.writing_len) = (false, self.send_queue.get_len());
+        let queue = std::mem::take(&mut self.send_queue);
+        Some(WriteJob { socket: self.socket.clone(), writer, queue })
+    }
+
+    /// An error ends the connection: no further job starts.
+    pub fn finish_write(&mut self, finished: FinishedWrite) -> io::Result<()> {
+        let FinishedWrite { writer, queue, result } = finished;
+        result.inspect_err(|_| self.has_write_failed = true)?;
+        let written_len = std::mem::take(&mut self.writing_len);
+        if writer.unsent_ciphertext.is_empty() {
+            self.is_writable = true;
+            self.accepted_len = WAITING_BYTES_MAX.min(self.accepted_len + written_len);
+        } else {
+            self.accepted_len = 0;
         }
-        while self.is_writable && self.get_queued_len() > 0 {
-            SENT_CIPHERTEXT.with_borrow_mut(|ciphertext| {
-                ciphertext.clear();
-                self.send_queue.drain_frames(bulk_count_max, |content| {
-                    self.records.seal_records(content, ciphertext);
-                });
-                let written_len = self.write_socket(ciphertext)?;
-                self.unsent_ciphertext = Bytes::copy_from_slice(&ciphertext[written_len..]);
-                io::Result::Ok(())
-            })?;
-        }
+        let later_frames = std::mem::replace(&mut self.send_queue, queue);
+        self.send_queue.append_frames(later_frames);
+        self.writer = Some(writer);
         Ok(())
-    }
-
-    /// Returns the bytes written: all of `bytes`, unless the socket is full.
-    fn write_socket(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let mut written_len = 0;
-        while self.is_writable && written_len < bytes.len() {
-            match self.socket.write(&bytes[written_len..]) {
-                Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_writable = false,
-                result => written_len += result?,
-            }
-        }
-        Ok(written_len)
     }
 }

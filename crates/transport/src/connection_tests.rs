@@ -37,13 +37,30 @@ impl PolledConnection {
     /// Returns the frames up to the end of the stream.
     async fn read_all_frames(&mut self, read_len_max: usize) -> Vec<Bytes> {
         let mut frames = Vec::new();
-        while self.connection.read_frames(read_len_max, |frame| frames.push(frame.unwrap())).is_ok()
-        {
-            if !self.connection.is_readable() {
-                self.update_readiness().await;
+        loop {
+            while let Some(job) = self.connection.start_read(read_len_max) {
+                let (finished, output) = job.run();
+                self.connection.finish_read(finished);
+                frames.extend(output.frames.into_iter().map(Result::unwrap));
+                if output.error.is_some() {
+                    return frames;
+                }
             }
+            self.update_readiness().await;
         }
-        frames
+    }
+
+    async fn write_forever(&mut self) {
+        loop {
+            self.update_readiness().await;
+            self.write_frames();
+        }
+    }
+
+    fn write_frames(&mut self) {
+        if let Some(job) = self.connection.start_write() {
+            self.connection.finish_write(job.run()).unwrap();
+        }
     }
 }
 
@@ -73,7 +90,8 @@ fn request_key_update(session: &mut Session) {
 
 #[tokio::test]
 async fn reads_frames_from_records_and_reads_of_any_size_across_key_updates() {
-    for (seed, read_len_max) in [(1, 100), (2, 16 << 10), (3, 70_001), (4, 256 << 10)] {
+    for (seed, read_len_max) in [(1, 100), (2, 16 << 10), (3, 70_001), (4, 256 << 10), (5, 1 << 20)]
+    {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
         let lens = [1, 300, FRAME_LEN_MAX, 65_536, 66_000, 2, 20_000, FRAME_LEN_MAX - 512];
         let frames = lens.repeat(4).into_iter().map(|len| {
@@ -119,22 +137,64 @@ async fn writes_every_frame_through_a_full_socket_after_a_requested_key_update()
         assert!(sender.read_all_frames(1 << 16).await.is_empty());
 
         let (message, mut expected) = (Message::Padding { len: 60_000 }, BytesMut::new());
-        while sender.connection.get_queued_len() < 1 << 20 {
-            sender.connection.queue_message(&message).unwrap();
+        let mut congested_count = 0;
+        while congested_count < 18 {
+            sender.connection.queue_message(&message);
+            sender.write_frames();
+            congested_count += usize::from(sender.connection.is_congested());
             let payload = encode_message(&message, &mut expected);
             expected.extend_from_slice(&payload);
         }
         let mut received = vec![0; expected.len()];
-        let write_frames = async {
-            loop {
-                sender.update_readiness().await;
-                sender.connection.write_queued_frames().unwrap();
-            }
-        };
         tokio::select! {
             result = other.stream.read_exact(&mut received) => assert!(result.is_ok()),
-            () = write_frames => {}
+            () = sender.write_forever() => {}
         }
         assert!(received == expected);
     }
+}
+
+#[tokio::test]
+async fn frames_that_are_queued_during_a_job_follow_its_unwritten_ones() {
+    let (own, mut other) = connect_sessions(&[]).await;
+    let mut sender = PolledConnection::new(own);
+    // The first 400 exceed the socket's buffers.
+    let messages: Vec<_> = (60_000..60_402).map(|len| Message::Padding { len }).collect();
+    messages[..400].iter().for_each(|message| sender.connection.queue_message(message));
+    let job = sender.connection.start_write().unwrap();
+    assert!(!sender.connection.is_send_blocked() && !sender.connection.is_congested());
+    messages[400..].iter().for_each(|message| sender.connection.queue_message(message));
+    sender.connection.queue_message(&Message::PaddingRequest(1));
+    assert!(sender.connection.is_send_blocked() && sender.connection.start_write().is_none());
+    sender.connection.finish_write(job.run()).unwrap();
+    assert!(sender.connection.is_send_blocked() && sender.connection.is_congested());
+
+    let mut received = Vec::new();
+    let receive_messages = async {
+        while received.len() <= messages.len() {
+            received.push(other.receive_message().await.unwrap());
+        }
+    };
+    tokio::select! {
+        () = receive_messages => {}
+        () = sender.write_forever() => {}
+    }
+    assert!(received.iter().position(|message| !message.is_bulk()).is_some_and(|it| it < 400));
+    received.retain(Message::is_bulk);
+    assert!(received == messages);
+}
+
+#[tokio::test]
+async fn readiness_event_during_a_read_job_is_not_lost() {
+    let (own, mut other) = connect_sessions(&[]).await;
+    let mut receiver = PolledConnection::new(own);
+    let (finished, _) = receiver.connection.start_read(1 << 16).unwrap().run();
+    other.send_message(&Message::PaddingRequest(1)).await.unwrap();
+    while receiver.connection.count_unread_bytes() == 0 {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+    receiver.update_readiness().await;
+    assert!(receiver.connection.start_read(1 << 16).is_none());
+    receiver.connection.finish_read(finished);
+    assert_eq!(receiver.connection.start_read(1 << 16).unwrap().run().1.frames.len(), 1);
 }

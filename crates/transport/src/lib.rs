@@ -20,10 +20,11 @@
 //! # Driving a connection
 //!
 //! 1. Call [`Connection::register_socket`] once, and [`Connection::record_readiness`] for each event.
-//! 2. Call [`Connection::read_frames`] while [`Connection::is_readable`] holds.
-//! 3. Call [`Connection::queue_message`], and then [`Connection::write_queued_frames`]. Control frames
-//!    overtake queued chunks. The queue has no bound, so the caller must observe
-//!    [`Connection::get_queued_len`] and [`Connection::is_congested`].
+//! 2. Run the [`ReadJob`] of [`Connection::start_read`] on any thread, and call
+//!    [`Connection::finish_read`].
+//! 3. Call [`Connection::queue_message`], and do the same with a [`WriteJob`]. Control frames overtake
+//!    queued chunks. The queue has no bound, so the caller must observe
+//!    [`Connection::get_control_len`] and [`Connection::is_send_blocked`].
 //!
 //! Any error ends the connection. [`record`], [`FrameReader`] and [`DialHint`] are public for the
 //! fuzzers, and [`tls`] also for the signer's protocol.
@@ -42,6 +43,7 @@ mod frame;
 mod limited_stream;
 mod monitor;
 mod rate_limited_log;
+mod reader;
 pub mod record;
 mod resolver;
 mod send_queue;
@@ -50,6 +52,7 @@ mod socket;
 mod socket_pool;
 mod takeover;
 pub mod tls;
+mod writer;
 
 pub use accept::{accept_stream, check_file_limit, get_pool_capacity};
 pub use connection::Connection;
@@ -60,5 +63,7 @@ pub use endpoint::{Endpoint, HandshakeError};
 pub use frame::{Frame, FrameReader};
 pub use limited_stream::{LimitedReader, LimitedStream};
 pub use rate_limited_log::warn_about_peer;
+pub use reader::{FinishedRead, READ_CALL_BYTES_MAX, ReadJob, ReadOutput};
 pub use session::Session;
 pub use socket_pool::{SocketPool, Source};
+pub use writer::{FinishedWrite, WriteJob};

@@ -2,9 +2,11 @@
 //!
 //! rustls performs the handshake and hands over its keys, as it would to kernel TLS. Its own record
 //! layer copies every byte four times; this one encrypts straight out of the cache and decrypts
-//! straight into it (`journal/cpu-roofline.md`).
+//! straight into it (`journal/io-threads.md`).
 
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use aws_lc_rs::aead::{self, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use aws_lc_rs::hkdf::{HKDF_SHA256, KeyType, Prk};
@@ -94,7 +96,7 @@ pub fn get_record_len(input: &[u8]) -> Option<usize> {
     Some(HEADER_LEN + usize::from(u16::from_be_bytes([high, low])))
 }
 
-/// Returns the length of the buffer that [`RecordLayer::open_record`] needs for such a record.
+/// Returns the length of the buffer that [`RecordOpener::open_record`] needs for such a record.
 pub fn get_plaintext_len(record_len: usize) -> io::Result<usize> {
     if !(HEADER_LEN + 1 + TAG_LEN..=RECORD_LEN_MAX).contains(&record_len) {
         return Err(create_error(&format!("has the invalid length {record_len}")));
@@ -106,21 +108,31 @@ fn create_error(problem: &str) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, format!("a TLS record {problem}"))
 }
 
-pub struct RecordLayer {
+/// Creates the two directions of a connection, which may be used on different threads.
+pub fn create_record_layer(
     send_key: TrafficKey,
     receive_key: TrafficKey,
-    is_update_requested: bool,
+) -> (RecordSealer, RecordOpener) {
+    let is_update_requested = Arc::<AtomicBool>::default();
+    let sealer = RecordSealer { send_key, is_update_requested: is_update_requested.clone() };
+    (sealer, RecordOpener { receive_key, is_update_requested })
 }
 
-impl RecordLayer {
-    pub fn new(send_key: TrafficKey, receive_key: TrafficKey) -> Self {
-        Self { send_key, receive_key, is_update_requested: false }
-    }
+pub struct RecordSealer {
+    send_key: TrafficKey,
+    is_update_requested: Arc<AtomicBool>,
+}
 
+pub struct RecordOpener {
+    receive_key: TrafficKey,
+    is_update_requested: Arc<AtomicBool>,
+}
+
+impl RecordSealer {
     /// Appends the records of `content` to `output`.
     pub fn seal_records(&mut self, content: &[u8], output: &mut Vec<u8>) {
         for fragment in content.chunks(CONTENT_LEN_MAX) {
-            if std::mem::take(&mut self.is_update_requested)
+            if self.is_update_requested.swap(false, Ordering::Relaxed)
                 || self.send_key.sequence_number >= RECORDS_PER_KEY
             {
                 self.seal_record(HANDSHAKE, &KEY_UPDATE, output);
@@ -137,7 +149,9 @@ impl RecordLayer {
         key.seal_out_of_place_append(nonce, Aad::from(header), content, &[content_type], output)
             .expect("a record is within the cipher's limits");
     }
+}
 
+impl RecordOpener {
     /// Decrypts `record` into `output`, which has [`get_plaintext_len`] bytes, and returns how many
     /// of them are application data. An error, which includes any alert, ends the connection.
     pub fn open_record(&mut self, record: &[u8], output: &mut [u8]) -> io::Result<usize> {
@@ -152,7 +166,8 @@ impl RecordLayer {
         match output[content_len] {
             APPLICATION_DATA => Ok(content_len),
             HANDSHAKE if content == KEY_UPDATE || content == KEY_UPDATE_WITH_REQUEST => {
-                self.is_update_requested |= content == KEY_UPDATE_WITH_REQUEST;
+                self.is_update_requested
+                    .fetch_or(content == KEY_UPDATE_WITH_REQUEST, Ordering::Relaxed);
                 self.receive_key.update_key();
                 Ok(0)
             }
@@ -166,20 +181,23 @@ impl RecordLayer {
 mod tests {
     use super::*;
 
-    fn create_layer() -> RecordLayer {
+    fn create_layer() -> (RecordSealer, RecordOpener) {
         let create_key = || {
             let (key, iv) = ([1; 32].into(), [2; NONCE_LEN].into());
             TrafficKey::new((0, ConnectionTrafficSecrets::Chacha20Poly1305 { key, iv }), [3; 32])
         };
-        RecordLayer::new(create_key().unwrap(), create_key().unwrap())
+        create_record_layer(create_key().unwrap(), create_key().unwrap())
     }
 
-    fn open_records(layer: &mut RecordLayer, mut input: &[u8]) -> io::Result<Vec<u8>> {
+    fn open_records(
+        layer: &mut (RecordSealer, RecordOpener),
+        mut input: &[u8],
+    ) -> io::Result<Vec<u8>> {
         let mut content = Vec::new();
         while let Some(record_len) = get_record_len(input) {
             let mut output = vec![0; get_plaintext_len(record_len)?];
             let record = input.split_off(..record_len).ok_or(ErrorKind::UnexpectedEof)?;
-            let content_len = layer.open_record(record, &mut output)?;
+            let content_len = layer.1.open_record(record, &mut output)?;
             content.extend(&output[..content_len]);
         }
         Ok(content)
@@ -188,7 +206,7 @@ mod tests {
     #[test]
     fn rejects_any_altered_bit_and_a_replay() {
         let mut record = Vec::new();
-        create_layer().seal_records(b"content\0", &mut record);
+        create_layer().0.seal_records(b"content\0", &mut record);
         for bit_index in 0..8 * record.len() {
             let mut altered = record.clone();
             altered[bit_index / 8] ^= 1 << (bit_index % 8);
@@ -202,11 +220,11 @@ mod tests {
     #[test]
     fn updates_the_key_at_the_record_limit() {
         let (mut layer, mut records) = (create_layer(), Vec::new());
-        layer.send_key.sequence_number = RECORDS_PER_KEY - 1;
-        layer.receive_key.sequence_number = RECORDS_PER_KEY - 1;
+        layer.0.send_key.sequence_number = RECORDS_PER_KEY - 1;
+        layer.1.receive_key.sequence_number = RECORDS_PER_KEY - 1;
         let content = vec![7; 3 * CONTENT_LEN_MAX];
-        layer.seal_records(&content, &mut records);
-        assert_eq!(layer.send_key.sequence_number, 2);
+        layer.0.seal_records(&content, &mut records);
+        assert_eq!(layer.0.send_key.sequence_number, 2);
         assert_eq!(open_records(&mut layer, &records).unwrap(), content);
     }
 
@@ -214,7 +232,7 @@ mod tests {
     fn skips_padding_and_rejects_other_content_types() {
         let open_record = |last_byte, content: &[u8]| {
             let (mut layer, mut record) = (create_layer(), Vec::new());
-            layer.seal_record(last_byte, content, &mut record);
+            layer.0.seal_record(last_byte, content, &mut record);
             open_records(&mut layer, &record).ok()
         };
         assert_eq!(open_record(0, &[9, APPLICATION_DATA, 0]), Some(vec![9]));

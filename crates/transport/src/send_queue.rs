@@ -35,6 +35,17 @@ impl SendQueue {
         self.control.len() + self.bulk_len
     }
 
+    pub(crate) fn get_control_len(&self) -> usize {
+        self.control.len()
+    }
+
+    /// Queues the frames of `later` behind these, each in its class.
+    pub(crate) fn append_frames(&mut self, mut later: Self) {
+        self.control.extend_from_slice(&later.control);
+        self.bulk.append(&mut later.bulk);
+        self.bulk_len += later.bulk_len;
+    }
+
     /// Passes all control frames and up to `bulk_count_max` bulk frames to `write_bytes`. Each
     /// payload is a piece of its own, and is not copied.
     pub(crate) fn drain_frames(

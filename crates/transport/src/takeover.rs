@@ -1,4 +1,4 @@
-//! Handshakes whose connection can continue on a [`RecordLayer`], without rustls.
+//! Handshakes whose connection can continue on the own record layer, without rustls.
 
 use std::fmt;
 use std::io::{self, Read};
@@ -10,7 +10,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::{Accept, Connect, TlsStream};
 
 use crate::limited_stream::{LimitedStream, unwrap_socket};
-use crate::record::{RecordLayer, TrafficKey, TrafficSecret};
+use crate::record::{RecordOpener, RecordSealer, TrafficKey, TrafficSecret, create_record_layer};
 
 /// The traffic secrets of one connection. rustls exports only the keys that it derived from them,
 /// from which no key update can be computed.
@@ -65,7 +65,8 @@ impl TlsAcceptor {
 /// A connection after its handshake, with everything that the handshake read ahead.
 pub(crate) struct Takeover {
     pub(crate) socket: TcpStream,
-    pub(crate) records: RecordLayer,
+    pub(crate) sealer: RecordSealer,
+    pub(crate) opener: RecordOpener,
     pub(crate) plaintext: Vec<u8>,
     /// The start of the record that follows `plaintext`.
     pub(crate) partial_record: Vec<u8>,
@@ -92,8 +93,10 @@ pub(crate) fn take_over_stream(stream: TlsStream<LimitedStream>) -> io::Result<T
         let secret = secret.get().ok_or_else(|| io::Error::other("no traffic secret was logged"));
         TrafficKey::new(key, *secret?)
     };
-    let records =
-        RecordLayer::new(create_key(keys.tx, send_secret)?, create_key(keys.rx, receive_secret)?);
+    let (sealer, opener) = create_record_layer(
+        create_key(keys.tx, send_secret)?,
+        create_key(keys.rx, receive_secret)?,
+    );
     let (socket, partial_record) = unwrap_socket(stream)?;
-    Ok(Takeover { socket, records, plaintext, partial_record })
+    Ok(Takeover { socket, sealer, opener, plaintext, partial_record })
 }

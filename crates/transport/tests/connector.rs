@@ -88,12 +88,22 @@ impl Node {
 /// Returns the messages up to the end of the stream.
 async fn read_messages(connection: &mut Connection) -> Vec<Message<RawChunk>> {
     let mut messages = Vec::new();
-    let mut push_message =
-        |frame: Result<_, _>| messages.push(decode_message(frame.unwrap()).unwrap());
-    while connection.read_frames(1 << 16, &mut push_message).is_ok() {
+    let mut poll = mio::Poll::new().unwrap();
+    connection.register_socket(&poll, mio::Token(0)).unwrap();
+    loop {
+        let mut events = mio::Events::with_capacity(1);
+        poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
+        events.iter().for_each(|event| connection.record_readiness(event));
+        if let Some((finished, output)) = connection.start_read(1 << 16).map(|job| job.run()) {
+            connection.finish_read(finished);
+            messages
+                .extend(output.frames.into_iter().map(|it| decode_message(it.unwrap()).unwrap()));
+            if output.error.is_some() {
+                return messages;
+            }
+        }
         sleep(Duration::from_millis(1)).await;
     }
-    messages
 }
 
 #[tokio::test]
@@ -104,9 +114,10 @@ async fn dial_gives_both_hosts_an_authenticated_connection() {
     let mut inbound = acceptor.receive_connection((get_identity(1), false)).await;
 
     let messages = [1, 2000].map(|len| Message::Padding { len });
-    messages.iter().for_each(|message| outbound.queue_message(message).unwrap());
-    outbound.write_queued_frames().unwrap();
-    assert_eq!(outbound.get_queued_len(), 0);
+    messages.iter().for_each(|message| outbound.queue_message(message));
+    let finished = outbound.start_write().unwrap().run();
+    outbound.finish_write(finished).unwrap();
+    assert!(outbound.start_write().is_none() && !outbound.is_congested());
     drop(outbound);
     assert_eq!(timeout(TIMEOUT, read_messages(&mut inbound)).await.unwrap(), messages);
 }

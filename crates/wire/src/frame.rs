@@ -124,6 +124,6 @@ fn decode_chunk(input: &mut Bytes) -> Result<Message<RawChunk>, DecodeError> {
     let progress = Field::decode_field(input)?;
     let (index, path) = (input.try_get_u32()?, Field::decode_field(input)?);
     let len = input.try_get_u32()?;
-    let chunk = RawChunk { index, path, bytes: split_bytes(input, len as usize)? };
+    let chunk = RawChunk::new(index, path, split_bytes(input, len as usize)?);
     Ok(Message::Chunk { progress, delivery, chunk })
 }

@@ -166,7 +166,7 @@ fn generate_transfer_message() -> impl Strategy<Value = RawMessage> {
         .prop_map(|(progress, is_live, indexes)| Request { progress, is_live, indexes });
     let delivery = select(&[Delivery::Reply, Delivery::Push, Delivery::Scatter]);
     let chunk = (any::<u32>(), generate_bytes(), generate_bytes())
-        .prop_map(|(index, path, bytes)| RawChunk { index, path, bytes });
+        .prop_map(|(index, path, bytes)| RawChunk::new(index, path, bytes));
     prop_oneof![
         offer.prop_map(Message::Offer),
         forecast.prop_map(Message::Forecast),
@@ -320,7 +320,7 @@ fn longest_chunk_with_the_longest_offer_fits_in_a_frame() {
     let chunks = (1..1 << 16).step_by(2).collect::<ChunkSet>().summarize();
     let link = LinkReport { delay_us: Some(0), ..LinkReport::default() };
     let progress = Progress { link, id: ID, chunks, is_origin: false };
-    let chunk = RawChunk { index: 0, path, bytes };
+    let chunk = RawChunk::new(0, path, bytes);
     let message = Message::Chunk { progress, delivery: Delivery::Reply, chunk };
     assert!(encode_body(&message).len() <= FRAME_LEN_MAX);
 }

@@ -37,7 +37,7 @@ impl TamperScheme for Blake3Chunks {
     fn build_junk_chunk(index: u32) -> RawChunk {
         // A witness of 513 to 1,024 chunks has paths of 10 nodes, so this one reaches the hashing.
         let path = Bytes::from_static(&INVALID_BYTES[..10 * 32]);
-        RawChunk { index, path, bytes: Bytes::from_static(&INVALID_BYTES) }
+        RawChunk::new(index, path, Bytes::from_static(&INVALID_BYTES))
     }
 
     fn build_conflicting_body(

@@ -50,7 +50,7 @@ pub fn verify_message(commitments: &[Commitment], mut message: Bytes) -> Result<
         let (path_len, chunk_len) = lens.context("a chunk index is out of range")?;
         ensure!(message.len() >= path_len + chunk_len, "chunk {index} is truncated");
         let (path, bytes) = (message.split_to(path_len), message.split_to(chunk_len));
-        verify_chunk(commitment, RawChunk { index, path, bytes })?;
+        verify_chunk(commitment, RawChunk::new(index, path, bytes))?;
         index += 1;
     }
     Ok((block_index, index - first_index))

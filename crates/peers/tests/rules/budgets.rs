@@ -43,6 +43,22 @@ fn exhausted_peer_gets_one_chunk_of_credit_and_repays_its_debt_with_useful_chunk
 }
 
 #[test]
+fn read_ahead_needs_useful_chunks_an_unused_wasted_budget_and_good_standing() {
+    let get_read_ahead = |host: &Host, peer| host.peers.get_read_ahead_bytes(host.now, peer);
+    let (mut host, peer) = start_connected();
+    assert_eq!(get_read_ahead(&host, peer), 0);
+    host.peers.record_useful_chunk(host.now, peer, 4 * MIB);
+    assert_eq!(get_read_ahead(&host, peer), 2 * MIB);
+    flood_until_paused(&mut host, peer);
+    assert_eq!(get_read_ahead(&host, peer), 0);
+
+    let (mut host, peer) = start_connected();
+    host.peers.charge_frame(host.now, peer, 60 * MIB, FrameClass::Wasted);
+    host.peers.record_useful_chunk(host.now, peer, 4 * MIB);
+    assert_eq!(get_read_ahead(&host, peer), 0);
+}
+
+#[test]
 fn wasted_probes_are_capped() {
     let (mut host, peer) = start_connected();
     host.peers.charge_frame(host.now, peer, 30 * MIB, FrameClass::Wasted);

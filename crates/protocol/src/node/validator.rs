@@ -204,6 +204,12 @@ impl<S: ChunkScheme> Node<S> {
         self.store.get_header_height()
     }
 
+    /// Returns how many bytes a driver may read and hash, beyond one read, before it passes them on.
+    pub fn get_read_ahead_bytes(&self, now: Timestamp, connection: ConnectionId) -> u64 {
+        let peer = self.peers.find_connection(connection);
+        peer.map_or(0, |peer| self.peers.get_read_ahead_bytes(now, peer))
+    }
+
     pub fn get_status(&self) -> NodeStatus {
         NodeStatus {
             waiting_for: self.store.get_next_block_waiting_for(),

@@ -55,8 +55,8 @@ pub(crate) use self::waiters::{Interest, Waiters};
 use crate::Config;
 use crate::engine_handle::RelayNode;
 use crate::keys::read_or_create_token_file;
-use crate::runtime::Relay;
 use crate::sockets::listen_on;
+use crate::state::Relay;
 
 const API_BUFFER_BYTES: usize = 256 << 10;
 /// The least that hyper allows. The metrics listener has no token, and other hosts may reach it.
@@ -228,7 +228,7 @@ impl Api {
     /// Waits until every record that the core has emitted so far is on disk.
     async fn sync_records(&self) -> Result<(), ApiError> {
         let (request, result) = tokio::sync::oneshot::channel();
-        self.relay.driver.send_command(crate::driver::Command::SyncRecords(request)).await;
+        self.relay.driver.send_command(crate::driver_handle::Command::SyncRecords(request)).await;
         result.await.map_err(|_| ApiError::stopping())?.map_err(ApiError::storage_failed)
     }
 }

@@ -20,7 +20,7 @@ use super::extract::{Path, Query};
 use super::signing_status::find_record_refusal;
 use super::{Api, ApiError, ApiState, Cause, run_blocking};
 use crate::config_warnings::{check_membership, describe_small_segments};
-use crate::driver::Command;
+use crate::driver_handle::Command;
 use crate::engine_handle::RelayNode;
 use crate::metrics::{METRICS_CONTENT_TYPE, Snapshot};
 use crate::storage::DISK_ADVICE;

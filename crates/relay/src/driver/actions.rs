@@ -1,17 +1,14 @@
 //! What the driver does for each action of the core.
 
-use std::io;
 use std::time::Duration;
 
 use tracing::{debug, info};
 use witness_client::types::{RelayEvent, StateChange, WitnessState};
-use witness_commitment::{Commitment, RawChunk};
-use witness_protocol::{
-    Action, Blake3Chunks, BlockId, CloseReason, ConnectionId, Event, Message, Record,
-};
+use witness_commitment::Commitment;
+use witness_protocol::{Action, Blake3Chunks, BlockId, Record};
 use witness_transport::warn_about_peer;
 
-use super::{Driver, READ_BYTES_AFTER_PAUSE};
+use super::Driver;
 use crate::api::{Interest, describe_commitment};
 use crate::config_warnings::describe_small_segments;
 
@@ -19,18 +16,20 @@ use crate::config_warnings::describe_small_segments;
 /// not hold up reads.
 pub(super) const ACTIONS_PER_ROUND_MAX: usize = 256;
 
-/// The core stops sending chunks long before this. Only control frames for a peer that has stopped
-/// reading get here, and the connection is then dropped. 170 such peers fit beside a full cache.
-const QUEUED_BYTES_MAX: usize = 512 << 10;
-
-/// A duplicate this soon after the first connection is routine: both sides dialed.
-const SIMULTANEOUS_DIAL_WINDOW: Duration = Duration::from_secs(3);
-
 impl Driver {
     /// Executes at least every queued action: a pause or a ban must precede the next read.
     pub(super) fn execute_actions(&mut self) {
+        self.execute_queued_actions_and(ACTIONS_PER_ROUND_MAX);
+    }
+
+    /// Selects no further chunk to send.
+    pub(super) fn execute_queued_actions(&mut self) {
+        self.execute_queued_actions_and(0);
+    }
+
+    fn execute_queued_actions_and(&mut self, further_count_max: usize) {
         let queued_count = self.relay.engine.query_node(|node| node.count_queued_actions());
-        for _ in 0..queued_count + ACTIONS_PER_ROUND_MAX {
+        for _ in 0..queued_count + further_count_max {
             let Some(action) = self.relay.engine.call_engine(|engine, now| engine.poll_action(now))
             else {
                 self.has_pending_actions = false;
@@ -54,9 +53,7 @@ impl Driver {
             Action::Close { connection, reason } => self.close_connection(connection, reason),
             Action::PauseReads { connection, until } => {
                 if let Some(peer) = self.peers.get_mut(&connection) {
-                    peer.paused_until = until;
-                    peer.connection.reduce_receive_buffer();
-                    peer.read_len_max = READ_BYTES_AFTER_PAUSE;
+                    peer.pause_reads(until);
                 }
             }
             Action::SelectCongestionControl { connection, is_lengthened } => {
@@ -126,52 +123,6 @@ impl Driver {
             relay.records.queue_record(Record::EarlierEpoch { commitment, was_final });
         }
         relay.waiters.wake_all();
-    }
-
-    pub(super) fn sample_socket(&mut self, id: ConnectionId, is_forced: bool) {
-        let peer = self.peers.get_mut(&id);
-        if let Some(sample) = peer.and_then(|peer| peer.connection.sample_socket(is_forced)) {
-            self.handle_event(Event::SocketSampled { connection: id, sample });
-        }
-    }
-
-    fn send_message(&mut self, id: ConnectionId, message: &Message<RawChunk>) {
-        self.sample_socket(id, false);
-        let Some(peer) = self.peers.get_mut(&id) else { return };
-        self.active_ids.insert(id);
-        if let Err(error) = peer.connection.queue_message(message) {
-            self.drop_connection(id, &error);
-        } else if peer.connection.get_queued_len() > QUEUED_BYTES_MAX {
-            self.drop_connection(id, &io::Error::other("the peer does not read"));
-        } else if let Some(event) = peer.update_send_blocked(id) {
-            self.handle_event(event);
-        }
-    }
-
-    fn close_connection(&mut self, id: ConnectionId, reason: CloseReason) {
-        let Some(mut peer) = self.peers.remove(&id) else { return };
-        // The connection ends either way; queued frames go out only if the socket has room.
-        let _ = peer.connection.write_queued_frames();
-        if matches!(reason, CloseReason::Replaced | CloseReason::IdleTimeout) {
-            let _ = peer.connection.reset_on_close();
-        }
-        self.report_unframed_bytes(&peer);
-        let identity = peer.identity;
-        let has_recent_connection = (self.peers.values()).any(|other| {
-            other.identity == identity && other.connected_at.elapsed() < SIMULTANEOUS_DIAL_WINDOW
-        });
-        match reason {
-            CloseReason::Duplicate if has_recent_connection => {
-                debug!(%identity, "closed one of two simultaneous connections");
-            }
-            CloseReason::NotAdmitted
-            | CloseReason::OwnIdentity
-            | CloseReason::Duplicate
-            | CloseReason::Banned => {
-                warn_about_peer(format_args!("closed the connection with {identity}: {reason}"));
-            }
-            _ => debug!(%identity, %reason, "closed the connection"),
-        }
     }
 
     /// Logs and measures the first download of a witness that came from peers.

@@ -18,7 +18,7 @@ use self::client::SignerClient;
 pub use self::config::SignerConfig;
 pub use self::server::run_signer;
 use crate::Config;
-use crate::runtime::FLUSH_TIMEOUT;
+use crate::storage::FLUSH_TIMEOUT;
 use crate::storage::{SignError, SigningRecords};
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);

@@ -21,3 +21,6 @@ pub use signing::{Interchange, KeyConfig, RecordSummary};
 pub(crate) use signing::{SignError, SigningRecord, SigningRecords};
 pub(crate) use startup::Storage;
 pub(crate) use witness_os::files::DISK_ADVICE;
+
+/// For queued writes at a stop.
+pub(crate) const FLUSH_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(3);

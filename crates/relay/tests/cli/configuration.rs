@@ -151,6 +151,7 @@ fn config_check_names_the_cause_of_each_error() {
         ("[log]\nfilter = ''", "log filter \"\" is invalid"),
         ("[log]\nfilter = 'info,witness_relay='", "is invalid"),
         ("[network]\ncongestion_control = ''", "network.congestion_control is empty"),
+        ("[network]\nio_threads = 65", "network.io_threads is 65: expected 0 to 64"),
     ] {
         let directory = create_node(&format!("{REQUIRED_KEYS}{added_text}"));
         fs::write(directory.path().join("roster.toml"), format_roster(&peer).replace("1000", "0"))

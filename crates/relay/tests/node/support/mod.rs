@@ -357,6 +357,13 @@ fn allocate_host() -> Ipv4Addr {
     NEXT_HOST.fetch_add(1, Ordering::Relaxed).into()
 }
 
+/// The default would use no I/O thread at the load of a test, so every second node gets some.
+/// `WITNESS_TEST_IO_THREADS` sets the count of all nodes.
+fn get_io_thread_count(node_index: usize) -> usize {
+    std::env::var("WITNESS_TEST_IO_THREADS")
+        .map_or(node_index % 2 * 3, |count| count.parse().unwrap())
+}
+
 pub struct Network {
     pub nodes: Vec<TestNode>,
 }
@@ -374,6 +381,7 @@ impl Network {
             let get_address = |base: u16| SocketAddr::from((host, base + index as u16)).into();
             config.network.listen_address = Some(get_address(1400));
             config.network.standalone = true;
+            config.network.io_threads = Some(get_io_thread_count(index));
             config.api.listen_address = get_address(1500);
             let identity_key = SecretKey::from_bytes(rand::random());
             write_key_file(&directory.join(&config.identity_key_file), &identity_key).unwrap();
