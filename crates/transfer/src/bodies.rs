@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use witness_commitment::{Commitment, CommitmentId};
 use witness_commitment_store::{Deliverable, Servable};
+use witness_link::Timing;
 use witness_primitives::{KIB, SECOND_US, Timestamp};
 use witness_wire::ChunkScheme;
 
@@ -57,6 +58,10 @@ impl<V: Clone> Body<V> {
         self.used_at
     }
 
+    pub fn is_recent(&self, now: Timestamp, timing: &Timing) -> bool {
+        now < self.used_at + timing.get_stall_us()
+    }
+
     pub fn get_cost_bytes(&self) -> u64 {
         get_cost_bytes(&self.commitment)
     }
@@ -102,16 +107,20 @@ impl<S: ChunkScheme> Bodies<S> {
     }
 
     /// Returns the bytes that must be evicted before the body of `commitment` can be reserved.
-    /// Two bodies always fit, so that the next block does not evict the one being read.
-    /// So do this one and another of `retained_bytes`.
-    pub fn get_excess_bytes(&self, commitment: &Commitment, retained_bytes: u64) -> u64 {
+    /// It always fits beside any one other body, so that it does not evict the one being read.
+    pub fn get_excess_bytes(&self, commitment: &Commitment) -> u64 {
         let cost_bytes = get_cost_bytes(commitment);
-        let capacity_bytes = self.capacity_bytes.max(cost_bytes + cost_bytes.max(retained_bytes));
-        (self.used_bytes + cost_bytes).saturating_sub(capacity_bytes)
+        let needed_bytes = self.used_bytes + cost_bytes;
+        if needed_bytes <= self.capacity_bytes {
+            return 0;
+        }
+        let other_bytes = self.bodies.values().map(Body::get_cost_bytes).fold(cost_bytes, u64::max);
+        needed_bytes.saturating_sub(self.capacity_bytes.max(cost_bytes + other_bytes))
     }
 
     pub fn is_over_capacity(&self, commitment: &Commitment) -> bool {
-        self.bodies.len() > 2 && self.get_excess_bytes(commitment, 0) > get_cost_bytes(commitment)
+        self.bodies.len() > 2
+            && self.used_bytes > self.capacity_bytes.max(2 * get_cost_bytes(commitment))
     }
 
     pub fn find_body(&self, id: &CommitmentId) -> Option<&Body<S::Verified>> {

@@ -6,8 +6,8 @@ use witness_link::{ServiceClass, Timing};
 use witness_primitives::Timestamp;
 use witness_wire::ChunkScheme;
 
-use crate::lifecycle::Class;
 use crate::outbox::{Outbox, Output};
+use crate::priority::Class;
 use crate::scheduler::{Download, Scheduler};
 use crate::table::Table;
 use crate::transfer::Transfer;
@@ -172,8 +172,7 @@ fn check_stall<S: ChunkScheme>(
     }
     outbox.push_output(Output::BodyChanged(transfer.id));
     outbox.push_output(Output::DownloadStalled(*transfer.get_commitment()));
-    if transfer.lifecycle.get_priority().0 == Class::Demanded && !transfer.lifecycle.has_been_live()
-    {
+    if transfer.lifecycle.get_class() == Class::Demanded && !transfer.lifecycle.has_been_live() {
         outbox.push_output(Output::DemandStalled(*transfer.get_commitment()));
     }
 }

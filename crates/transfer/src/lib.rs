@@ -11,9 +11,9 @@
 //! | In a fixed mesh, the request precedes the chunk | `forecast` |
 //! | It is verified and kept | `receive`, `deferred`, `bodies` |
 //!
-//! `admission`, `missed`, `selection`, `lifecycle`, `precedence` and `table` decide which witnesses
-//! are transferred, and in which order. `starvation` detects a lack of CPU time, and `rounds` sets
-//! the length of a round. `probe` only reports to the timelines.
+//! `admission`, `missed`, `selection`, `lifecycle`, `priority`, `table` and `memory` decide which
+//! witnesses are transferred, and in which order. `starvation` detects a lack of CPU time, and `rounds`
+//! sets the length of a round. `probe` only reports to the timelines.
 
 #![forbid(unsafe_code)]
 
@@ -25,9 +25,10 @@ mod download;
 mod fair_clock;
 mod forecast;
 mod lifecycle;
+mod memory;
 mod missed;
 mod outbox;
-mod precedence;
+mod priority;
 mod probe;
 mod receive;
 mod rounds;

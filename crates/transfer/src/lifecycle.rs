@@ -7,34 +7,14 @@ use witness_commitment_store::Relevance;
 use witness_link::Timing;
 use witness_primitives::{PeerKey, Timestamp};
 
-/// In descending order of priority.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Class {
-    /// Live, and expected by the headers.
-    Current,
-    /// Live, but the headers say nothing about it, or it was published again.
-    Unconfirmed,
-    /// A client of this node waits for it.
-    Demanded,
-    Background,
-}
-
-impl Class {
-    pub fn is_live(self) -> bool {
-        self <= Self::Unconfirmed
-    }
-}
-
-/// The lower value goes first.
-pub(crate) type Priority = (Class, Timestamp);
+use crate::priority::{Class, Priority};
 
 #[derive(Debug)]
 pub(crate) struct Lifecycle {
     class: Class,
     admitted_at: Timestamp,
-    /// Orders the transfers of one class: `admitted_at`, or that of an evicted download before it.
-    order: Timestamp,
-    /// Replaces `order` where no header says which signer is the current one.
+    height: u64,
+    /// Orders the live transfers where no header says which signer is the current one.
     signer_order: Timestamp,
     /// The estimated time of publishing, while the witness is spreading through the network.
     published_at: Option<Timestamp>,
@@ -71,11 +51,11 @@ pub(crate) struct Standing {
 }
 
 impl Lifecycle {
-    pub fn new(now: Timestamp, order: Timestamp, client: Option<PeerKey>) -> Self {
+    pub fn new(now: Timestamp, height: u64, client: Option<PeerKey>) -> Self {
         Self {
             class: Class::Background,
             admitted_at: now,
-            order,
+            height,
             signer_order: now,
             published_at: None,
             has_been_live: false,
@@ -90,12 +70,20 @@ impl Lifecycle {
         }
     }
 
+    /// Of the witnesses that are not live, a validator needs the lowest first. Peers' follow in the
+    /// order of their queries, because a peer could always ask for a lower one.
     pub fn get_priority(&self) -> Priority {
-        (self.class, if self.class == Class::Unconfirmed { self.signer_order } else { self.order })
+        let order = match self.class {
+            Class::Current => self.admitted_at,
+            Class::Unconfirmed => self.signer_order,
+            _ if self.client.is_none() => self.height.min(u64::MAX / 2),
+            _ => u64::MAX / 2 + self.admitted_at,
+        };
+        Priority { class: self.class, order }
     }
 
-    pub fn get_order(&self) -> Timestamp {
-        self.order
+    pub fn get_class(&self) -> Class {
+        self.class
     }
 
     pub fn is_live(&self) -> bool {
@@ -140,7 +128,6 @@ impl Lifecycle {
     ) {
         (self.published_at, self.client) = (Some(published_at), None);
         (self.admitted_at, self.signer_order, self.has_been_live) = (now, signer_order, true);
-        self.order = now;
         self.record_progress(now);
     }
 
@@ -250,7 +237,7 @@ mod tests {
 
     /// Returns the classes of a witness that is published at 1 s and makes steady progress.
     fn list_classes<const N: usize>(standings: [(Timestamp, Standing); N]) -> [Class; N] {
-        let mut lifecycle = Lifecycle::new(1_000_000, 1_000_000, None);
+        let mut lifecycle = Lifecycle::new(1_000_000, 1, None);
         lifecycle.mark_spreading(1_100_000, 1_000_000, 0);
         standings.map(|(now, standing)| {
             lifecycle.update_class(now, standing, &Timing::new(1_500_000, 1000));

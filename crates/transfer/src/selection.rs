@@ -10,7 +10,7 @@ use crate::admission::Admission;
 use crate::lifecycle::Standing;
 use crate::missed::LATEST_COUNT;
 use crate::outbox::Outbox;
-use crate::precedence::is_below_limit;
+use crate::priority::is_below_limit;
 use crate::table::{TRANSFERS_PER_CLIENT_MAX, Table};
 use crate::transfer::Transfer;
 

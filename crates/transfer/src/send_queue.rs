@@ -58,7 +58,7 @@ impl Client {
 }
 
 /// Which requests a call of [`SendQueue::pop_reply`] answers.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ReplyFilter {
     pub class_max: ServiceClass,
     pub includes_background: bool,
@@ -78,8 +78,9 @@ pub(crate) struct SendQueue {
     /// The chunks sent to each identity. Neither a reset nor a reconnect lowers the count.
     sent_counts: BTreeMap<PublicKey, u32>,
     clients: PeerMap<Client>,
-    /// The peers with open requests, in the order of their next turns.
+    /// The peers with open requests, in the order of their next turns. The private peers come first.
     turns: VecDeque<PeerKey>,
+    private_turn_count: usize,
 }
 
 impl SendQueue {
@@ -93,8 +94,30 @@ impl SendQueue {
 
     pub fn remove_peer(&mut self, peer: PeerKey) {
         self.clients.remove(peer);
-        self.turns.retain(|other| *other != peer);
+        self.end_idle_turn(peer);
         self.pushes.retain(|(other, _)| *other != peer);
+    }
+
+    fn add_turn(&mut self, peer: PeerKey, is_private: bool) {
+        let position = if is_private { self.private_turn_count } else { self.turns.len() };
+        self.turns.insert(position, peer);
+        self.private_turn_count += usize::from(is_private);
+    }
+
+    /// Returns the peer at `position` of `turns`, and whether it is private.
+    fn remove_turn(&mut self, position: usize) -> Option<(PeerKey, bool)> {
+        let is_private = position < self.private_turn_count;
+        self.private_turn_count -= usize::from(is_private);
+        Some((self.turns.remove(position)?, is_private))
+    }
+
+    /// Removes the turn of `peer` if it has no open request.
+    fn end_idle_turn(&mut self, peer: PeerKey) {
+        if self.clients.get(peer).is_none_or(|client| client.requests.is_empty())
+            && let Some(position) = self.turns.iter().position(|other| *other == peer)
+        {
+            self.remove_turn(position);
+        }
     }
 
     /// Forgets what `peer` was sent, and returns its open requests, which must be rejected.
@@ -125,7 +148,11 @@ impl SendQueue {
     }
 
     pub fn has_open_requests(&self) -> bool {
-        self.turns.iter().any(|peer| !self.clients[*peer].requests.is_empty())
+        !self.turns.is_empty()
+    }
+
+    pub fn has_pushes(&self) -> bool {
+        !self.pushes.is_empty()
     }
 
     pub fn set_deferred(&mut self, peer: PeerKey, is_deferred: bool) {
@@ -166,15 +193,15 @@ impl SendQueue {
     }
 
     /// Returns false if the request must be rejected as a repetition.
-    pub fn add_request(&mut self, peer: PeerKey, index: u32, is_live: bool) -> bool {
+    pub fn add_request(&mut self, peer: PeerKey, link: &Link, index: u32, is_live: bool) -> bool {
         let client = self.get_client(peer);
         if !client.assigned.insert(index) {
             return false;
         }
         client.is_background = !is_live;
         client.requests.push_back(index);
-        if !self.turns.contains(&peer) {
-            self.turns.push_back(peer);
+        if client.requests.len() == 1 {
+            self.add_turn(peer, link.get_policy().service_class == ServiceClass::Preferred);
         }
         true
     }
@@ -190,6 +217,9 @@ impl SendQueue {
                 !exchange.has_chunk(index)
             });
         }
+        if !cancelled.is_empty() {
+            self.end_idle_turn(peer);
+        }
         cancelled
     }
 
@@ -202,6 +232,7 @@ impl SendQueue {
         let is_removed = |index: &u32| open.remove(*index) && client.assigned.remove(*index);
         let removed = indexes.iter().copied().filter(is_removed).collect();
         client.requests.retain(|index| open.contains(*index));
+        self.end_idle_turn(peer);
         removed
     }
 
@@ -222,7 +253,7 @@ impl SendQueue {
         links: &Links,
         timing: &Timing,
     ) -> bool {
-        self.turns.iter().map(|peer| &links[*peer]).any(|link| {
+        self.turns.range(..self.private_turn_count).map(|peer| &links[*peer]).any(|link| {
             link.get_service_class() == ServiceClass::Preferred
                 && (link.is_blocked() || link.get_queue_delay_us(OUTBOUND) > timing.queue_us / 2)
                 && now < link.get_activity_time() + 2 * timing.queue_us
@@ -321,9 +352,14 @@ impl SendQueue {
         links: &Links,
         mut get_chunk: impl FnMut(u32) -> Option<V>,
     ) -> Option<(PeerKey, V)> {
-        self.turns.retain(|peer| !self.clients[*peer].requests.is_empty());
+        let is_private_only = filter.class_max == ServiceClass::Preferred;
+        let turn_count = if is_private_only { self.private_turn_count } else { self.turns.len() };
         let list_eligible = || {
-            let clients = self.turns.iter().map(|peer| (*peer, &self.clients[*peer])).enumerate();
+            let clients = self
+                .turns
+                .range(..turn_count)
+                .map(|peer| (*peer, &self.clients[*peer]))
+                .enumerate();
             clients.filter(|(_, (peer, client))| client.can_take_reply(now, &links[*peer], filter))
         };
         let (turn_position, mut reply) =
@@ -349,10 +385,15 @@ impl SendQueue {
                 ranked.flatten().max_by(|first, second| first.0.total_cmp(&second.0))?;
             reply = get_chunk(index).map_or(reply, |chunk| (peer, position, chunk));
         }
-        let turn_peer = self.turns.remove(turn_position)?;
-        self.turns.push_back(turn_peer);
         let (peer, position, chunk) = reply;
         self.clients[peer].requests.remove(position);
+        let (turn_peer, is_private) = self.remove_turn(turn_position)?;
+        if !self.clients[turn_peer].requests.is_empty() {
+            self.add_turn(turn_peer, is_private);
+        }
+        if peer != turn_peer {
+            self.end_idle_turn(peer);
+        }
         if self.clients[peer].find_live_priority().is_some() {
             for (other, client) in &mut self.clients {
                 if let Some(priority) = &mut client.priority {

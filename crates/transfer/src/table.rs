@@ -1,4 +1,4 @@
-//! The open transfers in the order of their priority, and which of them get memory.
+//! The open transfers in the order of their priority, and which of them give way to a new one.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,12 +9,12 @@ use witness_primitives::{PeerKey, Timestamp};
 use witness_wire::ChunkScheme;
 
 use crate::admission::SearchOutcome;
-use crate::availability::{Availability, Exchange};
-use crate::bodies::{Bodies, Body};
+use crate::availability::Availability;
+use crate::bodies::Bodies;
 use crate::forecast::Forecasts;
-use crate::lifecycle::{Class, Lifecycle, Priority};
+use crate::lifecycle::Lifecycle;
 use crate::outbox::{Outbox, Output};
-use crate::precedence::{Precedence, is_below_limit};
+use crate::priority::{Class, is_below_limit};
 use crate::send_queue::SendQueue;
 use crate::transfer::Transfer;
 
@@ -24,48 +24,14 @@ const LIVE_TRANSFERS_MAX: usize = 64;
 const TRANSFERS_MAX: usize = 3 * LIVE_TRANSFERS_MAX;
 /// Transfers of large witnesses that exist only for one peer. A further one replaces one of them.
 pub(crate) const TRANSFERS_PER_CLIENT_MAX: u32 = 8;
-/// Two large witnesses keep the link busy while one of them waits for its last chunks.
-const BACKGROUND_DOWNLOADS_MAX: u32 = 2;
-/// Large bodies that were fetched for one peer, and that it has yet to take. Its further downloads
-/// wait, because they would evict those.
-const UNSERVED_BODIES_MAX: u32 = 2;
 /// Beyond it, the lowest abandoned download is forgotten.
 const ABANDONED_DOWNLOADS_MAX: usize = 1024;
-
-/// Bodies are evicted in this order, and within one rank the least recently used first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum EvictionRank {
-    Unneeded,
-    /// Being downloaded, but neither live nor awaited by a client of this node.
-    BackgroundDownload,
-    /// The only local copy of a body that the validator has not read.
-    Unread,
-    /// The first `BackgroundDownload`, unless `has_reader`. It would evict an `Unread` body to start over.
-    FirstBackgroundDownload,
-    /// Being read, or still requested by peers as a live witness.
-    InUse,
-    /// Being downloaded or scattered, at a lower precedence.
-    InProgress(Reverse<Precedence>),
-}
 
 fn is_spare(transfer: &Transfer) -> bool {
     match transfer.is_complete() {
         true => !transfer.has_unsent_chunks(),
-        false => {
-            transfer.lifecycle.get_priority().0 == Class::Background && transfer.scatter.is_none()
-        }
+        false => transfer.lifecycle.get_class() == Class::Background && transfer.scatter.is_none(),
     }
-}
-
-/// Returns true if the peer for which the transfer exists was sent the witness, and no other takes it.
-fn is_served(transfer: &Transfer) -> bool {
-    let Some(client) = transfer.lifecycle.get_client() else { return false };
-    let is_other_receiver = |(peer, exchange): (PeerKey, &Exchange)| {
-        peer != client && !exchange.is_complete() && exchange.get_offered_count() > 0
-    };
-    !transfer.is_unserved(client)
-        && !transfer.queue.has_open_requests()
-        && !transfer.availability.list_exchanges().any(is_other_receiver)
 }
 
 fn count_keys<K: Ord>(keys: impl Iterator<Item = K>) -> BTreeMap<K, usize> {
@@ -80,13 +46,11 @@ pub(crate) struct Table<S: ChunkScheme> {
     abandoned_ids: BTreeSet<CommitmentId>,
     /// The transfers that were closed since `take_search_outcomes`, and may be searched for again.
     search_outcomes: Vec<(CommitmentId, SearchOutcome)>,
-    /// For this node's own evicted downloads, the time of the eviction and the order before it.
-    evicted_orders: BTreeMap<CommitmentId, (Timestamp, Timestamp)>,
     pub bodies: Bodies<S>,
     /// Whether a body that leaves memory before the validator has read it goes to disk.
-    stores_unread_bodies: bool,
+    pub stores_unread_bodies: bool,
     /// A client has demanded a witness since the start.
-    has_reader: bool,
+    pub has_reader: bool,
 }
 
 impl<S: ChunkScheme> Table<S> {
@@ -95,7 +59,6 @@ impl<S: ChunkScheme> Table<S> {
             transfers: Vec::new(),
             abandoned_ids: BTreeSet::new(),
             search_outcomes: Vec::new(),
-            evicted_orders: BTreeMap::new(),
             bodies,
             stores_unread_bodies,
             has_reader: false,
@@ -126,11 +89,8 @@ impl<S: ChunkScheme> Table<S> {
         self.abandoned_ids.contains(id)
     }
 
-    /// Among equal transfers that are not live, the lowest height goes first, also if it was reopened.
     pub fn sort_transfers(&mut self) {
-        self.transfers.sort_by_key(|it| {
-            (it.lifecycle.get_priority(), (!it.lifecycle.is_live()).then_some(it.id.height))
-        });
+        self.transfers.sort_by_key(|it| it.lifecycle.get_priority());
     }
 
     /// Returns true if one more transfer would replace no download that this node needs.
@@ -156,7 +116,7 @@ impl<S: ChunkScheme> Table<S> {
         let counts = count_keys(live().map(|it| it.get_commitment().producer));
         let get_count = |it: &Transfer| counts[&it.get_commitment().producer];
         let own_count = counts.get(&commitment.producer).copied().unwrap_or(0);
-        let get_class = |it: &Transfer| it.lifecycle.get_priority().0;
+        let get_class = |it: &Transfer| it.lifecycle.get_class();
         let get_rank = |it: &&Transfer| (Reverse(get_class(it)), it.lifecycle.get_use_time());
         let is_beyond_share = |it: &&Transfer| {
             !it.is_complete()
@@ -223,13 +183,11 @@ impl<S: ChunkScheme> Table<S> {
             self.make_room(now, client, outbox)?;
             self.abandoned_ids.remove(&id);
             let chunk_count = announcement.commitment.get_chunk_count();
-            let evicted = self.evicted_orders.remove(&id).filter(|_| client.is_none());
-            let order = evicted.map_or(now, |(_, order)| order);
             self.transfers.push(Transfer {
                 id,
                 announcement,
                 servable: store.get_servable(&id),
-                lifecycle: Lifecycle::new(now, order, client),
+                lifecycle: Lifecycle::new(now, id.height, client),
                 availability: Availability::new(
                     chunk_count,
                     self.bodies.list_held_indexes(&id, chunk_count),
@@ -237,6 +195,7 @@ impl<S: ChunkScheme> Table<S> {
                 queue: SendQueue::default(),
                 forecasts: Forecasts::default(),
                 scatter: None,
+                is_held_back: false,
                 has_invited_peers: false,
                 queried_peers: None,
                 discarded_senders: BTreeSet::new(),
@@ -271,8 +230,6 @@ impl<S: ChunkScheme> Table<S> {
         let ids: Vec<_> =
             self.transfers.iter().filter(is_idle).map(|transfer| transfer.id).collect();
         ids.iter().for_each(|id| self.close_transfer(now, id, outbox));
-        let idle_us = outbox.timing.get_idle_us();
-        self.evicted_orders.retain(|_, (evicted_at, _)| now < *evicted_at + idle_us);
     }
 
     pub fn set_stored(
@@ -296,123 +253,10 @@ impl<S: ChunkScheme> Table<S> {
         outbox.push_output(Output::BodyChanged(id));
     }
 
-    /// Reserves the whole body of a download, if that displaces nothing more important.
-    pub fn reserve_memory(
-        &mut self,
-        now: Timestamp,
-        id: &CommitmentId,
-        store: &CommitmentStore,
-        outbox: &mut Outbox<S>,
-    ) -> bool {
-        if self.bodies.find_body(id).is_some() {
-            return true;
-        }
-        let Some(transfer) = self.find_transfer(id) else { return false };
-        let (commitment, priority) =
-            (*transfer.get_commitment(), transfer.lifecycle.get_priority());
-        let client = transfer.lifecycle.get_client();
-        let is_unserved = |it: &&Transfer| client.is_some_and(|peer| it.is_unserved(peer));
-        let unserved = self.transfers.iter().filter(is_unserved).map(Transfer::get_chunk_count);
-        let is_ahead = |it: &&Transfer| {
-            it.downloads_before(now, &commitment.producer, &outbox.timing)
-                && !it.lifecycle.is_live()
-                && it.lifecycle.get_priority().0 <= priority.0
-                && self.bodies.find_body(&it.id).is_some()
-        };
-        let chunk_counts = self.transfers.iter().filter(is_ahead).map(Transfer::get_chunk_count);
-        let is_admitted = is_below_limit(chunk_counts, BACKGROUND_DOWNLOADS_MAX)
-            && is_below_limit(unserved, UNSERVED_BODIES_MAX)
-            && self.evict_bodies(now, &commitment, priority, store, outbox);
-        if is_admitted {
-            self.bodies.reserve_body(now, *id, commitment, client.is_some());
-        }
-        is_admitted
-    }
-
-    /// Makes room for the body of `commitment`. Evicts nothing and returns false if that is impossible.
-    pub fn evict_bodies(
-        &mut self,
-        now: Timestamp,
-        commitment: &Commitment,
-        priority: Priority,
-        store: &CommitmentStore,
-        outbox: &mut Outbox<S>,
-    ) -> bool {
-        if self.bodies.get_excess_bytes(commitment, 0) == 0 {
-            return true;
-        }
-        let signer = &commitment.producer;
-        let precedence =
-            Precedence::compute(now, signer, priority, &self.transfers, &outbox.timing);
-        // The first transfer keeps its memory, so that an overloaded node completes it. One live body
-        // of its signer, or one of another signer, always fits beside it.
-        let first = (self.transfers.iter())
-            .filter(|it| it.is_in_progress() && it.lifecycle.get_priority() <= priority)
-            .find_map(|it| Some((it, self.bodies.find_body(&it.id)?.get_cost_bytes())));
-        let retained_bytes = first
-            .filter(|(it, _)| match it.has_signer(signer) {
-                true => priority.0.is_live(),
-                false => precedence.is_needed_first(),
-            })
-            .map_or(0, |(_, cost_bytes)| cost_bytes);
-        let mut candidates: Vec<_> = (self.bodies.list_bodies())
-            .filter(|(id, _)| first.is_none_or(|(it, _)| it.id != **id))
-            .filter_map(|(id, body)| {
-                Some((
-                    self.rank_eviction(now, id, body, (priority, precedence), outbox)?,
-                    body.get_use_time(),
-                    *id,
-                    body.get_cost_bytes(),
-                ))
-            })
-            .collect();
-        candidates.sort_unstable();
-        // The latest body in use fits beside a live one, even if it is the larger of the two.
-        let is_in_use = |(id, body): &(&CommitmentId, &Body<S::Verified>)| {
-            priority.0.is_live()
-                && body.is_complete()
-                && (now < body.get_use_time() + outbox.timing.get_stall_us()
-                    || self.find_transfer(id).is_some_and(|it| it.lifecycle.is_live()))
-        };
-        let retained_bytes = (self.bodies.list_bodies().filter(is_in_use))
-            .max_by_key(|(_, body)| body.get_use_time())
-            .map_or(retained_bytes, |(_, body)| retained_bytes.max(body.get_cost_bytes()));
-        if candidates.iter().map(|(.., cost_bytes)| cost_bytes).sum::<u64>()
-            < self.bodies.get_excess_bytes(commitment, retained_bytes)
-        {
-            return false;
-        }
-        for (_, _, id, _) in candidates {
-            if self.bodies.get_excess_bytes(commitment, retained_bytes) == 0 {
-                break;
-            }
-            // A live download that has no chunk yet loses only its reservation.
-            if self.find_transfer(&id).is_some_and(|it| {
-                it.lifecycle.is_live()
-                    && it.availability.get_missing_count() == it.get_chunk_count()
-            }) {
-                self.bodies.remove_body(&id);
-                continue;
-            }
-            if self.stores_unread_bodies
-                && self.bodies.find_body(&id).is_some_and(|body| !body.is_consumed())
-            {
-                self.store_body(&id, store, outbox);
-            }
-            outbox.push_output(Output::BodyEvicted);
-            self.record_evicted_download(now, id);
-            self.remove_body(now, &id, outbox);
-        }
-        true
-    }
-
-    /// Lets an incomplete download reopen, and this node's own with its order.
-    fn record_evicted_download(&mut self, now: Timestamp, id: CommitmentId) {
+    /// Lets an incomplete download reopen.
+    pub fn record_evicted_download(&mut self, id: CommitmentId) {
         let download = self.transfers.iter().find(|it| it.id == id && !it.is_complete());
         let Some(transfer) = download else { return };
-        if transfer.lifecycle.get_client().is_none() {
-            self.evicted_orders.insert(id, (now, transfer.lifecycle.get_order()));
-        }
         let has_source = transfer.is_downloading()
             || transfer.availability.list_exchanges().any(|(_, it)| it.is_complete());
         let outcome = if has_source {
@@ -421,75 +265,6 @@ impl<S: ChunkScheme> Table<S> {
             SearchOutcome::EvictedWithoutSource
         };
         self.search_outcomes.push((id, outcome));
-    }
-
-    /// Returns `None` if `body` must not be evicted for a transfer with `priority`.
-    fn rank_eviction(
-        &self,
-        now: Timestamp,
-        id: &CommitmentId,
-        body: &Body<S::Verified>,
-        (priority, precedence): (Priority, Precedence),
-        outbox: &Outbox<S>,
-    ) -> Option<EvictionRank> {
-        let transfer = self.find_transfer(id);
-        let is_recent = now < body.get_use_time() + outbox.timing.get_stall_us();
-        if body.is_pinned() {
-            None
-        } else if let Some(transfer) = transfer.filter(|it| it.is_in_progress()) {
-            let (signer, priority) =
-                (&transfer.get_commitment().producer, transfer.lifecycle.get_priority());
-            let other = Precedence::compute(now, signer, priority, &self.transfers, &outbox.timing);
-            precedence.can_displace(other).then_some(match is_spare(transfer) {
-                true if !self.has_reader && self.is_first_background_download(id) => {
-                    EvictionRank::FirstBackgroundDownload
-                }
-                true => EvictionRank::BackgroundDownload,
-                false => EvictionRank::InProgress(Reverse(other)),
-            })
-        } else if !body.is_complete() || (body.is_for_peer() && transfer.is_some_and(is_served)) {
-            Some(EvictionRank::Unneeded)
-        } else if is_recent || transfer.is_some_and(|it| it.lifecycle.is_live()) {
-            let other_class =
-                transfer.map_or(Class::Background, |it| it.lifecycle.get_priority().0);
-            let is_evictable = match priority.0 {
-                Class::Current | Class::Unconfirmed => priority.0 <= other_class || !is_recent,
-                // Reads of old blocks get the memory of one body, however fast live blocks arrive.
-                Class::Demanded => {
-                    (!is_recent || self.bodies.is_stored(id)) && self.has_only_live_bodies()
-                }
-                // So does a fetch for a peer, but not at the expense of this node's validator.
-                Class::Background => {
-                    let has_no_reader = !self.stores_unread_bodies
-                        && transfer.is_none_or(|it| !it.queue.has_open_requests());
-                    !is_recent
-                        && (body.is_consumed() || self.bodies.is_stored(id) || has_no_reader)
-                        && self.has_only_live_bodies()
-                }
-            };
-            is_evictable.then_some(EvictionRank::InUse)
-        } else if body.is_consumed() || self.bodies.is_stored(id) {
-            Some(EvictionRank::Unneeded)
-        } else {
-            // A download that nobody waits for takes the memory of another one when that ends.
-            let can_wait = priority.0 == Class::Background
-                && now < body.get_use_time() + outbox.timing.get_idle_us()
-                && (self.transfers.iter())
-                    .any(|it| it.is_downloading() && self.bodies.find_body(&it.id).is_some());
-            (!can_wait).then_some(EvictionRank::Unread)
-        }
-    }
-
-    fn is_first_background_download(&self, id: &CommitmentId) -> bool {
-        let is_active = |it: &&Transfer| {
-            it.is_downloading() && is_spare(it) && self.bodies.find_body(&it.id).is_some()
-        };
-        self.transfers.iter().find(is_active).is_some_and(|it| it.id == *id)
-    }
-
-    fn has_only_live_bodies(&self) -> bool {
-        let is_live = |id| self.find_transfer(id).is_some_and(|it| it.lifecycle.is_live());
-        self.bodies.list_bodies().all(|(id, _)| is_live(id))
     }
 
     /// Removes a body from memory. Its transfer ends unless the disk cache can serve it.

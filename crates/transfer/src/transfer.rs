@@ -33,6 +33,8 @@ pub(crate) struct Transfer {
     pub forecasts: Forecasts,
     /// Present while this node is an origin of the witness.
     pub scatter: Option<Scatter>,
+    /// The scatter waits, because most peers are far behind with earlier ones.
+    pub is_held_back: bool,
     /// The peers that were connected when the transfer opened have been invited.
     pub has_invited_peers: bool,
     /// Present at an origin of a repeated publish. A peer that has had the witness ignores its
@@ -421,7 +423,7 @@ impl Transfer {
             (self.availability.is_held(*index)
                 || (can_park && *index < self.availability.get_chunk_count()))
                 && !is_excluded
-                && self.queue.add_request(peer, *index, request.is_live)
+                && self.queue.add_request(peer, &outbox.links[peer], *index, request.is_live)
         };
         let (accepted, rejected): (Vec<u32>, Vec<u32>) =
             request.indexes.iter().copied().partition(is_accepted);

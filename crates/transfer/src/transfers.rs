@@ -14,8 +14,8 @@ use witness_wire::{
 use crate::admission::Admission;
 use crate::bodies::Bodies;
 use crate::deferred::DeferredChunks;
-use crate::lifecycle::Class;
 use crate::outbox::{Outbox, Output};
+use crate::priority::{Class, Priority};
 use crate::probe::{LinkProbe, TransferProbe};
 use crate::receive::{self, Arrival};
 use crate::rounds::compute_long_round_us;
@@ -439,7 +439,7 @@ impl<S: ChunkScheme> Transfers<S> {
         if !is_in_memory {
             self.table.bodies.remove_body(&id);
             // The body is in memory already and cannot be fetched, so it is kept even without room.
-            let priority = (Class::Current, now);
+            let priority = Priority { class: Class::Current, order: now };
             self.table.evict_bodies(now, &commitment, priority, store, &mut self.outbox);
             self.table.bodies.insert_published(now, id, commitment, chunks);
             self.outbox.push_output(Output::ChunksReadable(commitment));
@@ -462,6 +462,7 @@ impl<S: ChunkScheme> Transfers<S> {
         self.outbox.links.record_publish();
         transfer.start_scatter(now, 0..commitment.get_chunk_count(), &mut self.outbox);
         self.update_priorities(now, store);
+        crate::uplink::finish_scatters(now, self.table.list_transfers_mut().0, &self.outbox);
     }
 
     /// Notes a new header that names `producer`.

@@ -11,12 +11,21 @@ use crate::scatter::{Recipients, ScatterContext};
 use crate::send_queue::ReplyFilter;
 use crate::transfer::Transfer;
 
-/// One chunk in this many goes to catch-up if that waits, before `LIVE_WORK` and before `URGENT_WORK`.
+/// One chunk in this many goes to catch-up if that waits: before `Live` work, and before `Rare` work.
 const BACKGROUND_PERIOD: u64 = 10;
-const URGENT_BACKGROUND_PERIOD: u64 = 50;
+const RARE_BACKGROUND_PERIOD: u64 = 50;
 
-/// One kind of work, which each transfer is asked for in turn.
-#[derive(Clone, Copy, Debug)]
+/// Work is done in this order, and within one urgency in the order of the transfers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Urgency {
+    /// What few other nodes can send.
+    Rare,
+    Live,
+    Background,
+    Idle,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Work {
     Push,
     Scatter { is_uplink_idle: bool },
@@ -27,18 +36,49 @@ const fn build_reply(class_max: ServiceClass, includes_background: bool) -> Work
     Work::Reply(ReplyFilter { class_max, includes_background })
 }
 
-/// What few other nodes can send. Every live witness gets this before any gets `LIVE_WORK`.
-const URGENT_WORK: &[Work] = &[
-    Work::Push,
-    Work::Scatter { is_uplink_idle: false },
-    build_reply(ServiceClass::Preferred, false),
+/// Each kind of work, with its urgency for a live witness, and for any other.
+const URGENCIES: [(Work, Urgency, Option<Urgency>); 7] = [
+    (Work::Push, Urgency::Rare, Some(Urgency::Background)),
+    (Work::Scatter { is_uplink_idle: false }, Urgency::Rare, Some(Urgency::Background)),
+    (build_reply(ServiceClass::Preferred, false), Urgency::Rare, None),
+    (Work::Scatter { is_uplink_idle: true }, Urgency::Live, Some(Urgency::Idle)),
+    (build_reply(ServiceClass::Normal, false), Urgency::Live, None),
+    (build_reply(ServiceClass::Normal, true), Urgency::Background, Some(Urgency::Background)),
+    (build_reply(ServiceClass::Spare, true), Urgency::Idle, Some(Urgency::Idle)),
 ];
-const LIVE_WORK: &[Work] =
-    &[Work::Scatter { is_uplink_idle: true }, build_reply(ServiceClass::Normal, false)];
-const BACKGROUND_WORK: &[Work] =
-    &[Work::Push, Work::Scatter { is_uplink_idle: false }, build_reply(ServiceClass::Normal, true)];
-const IDLE_WORK: &[Work] = &[Work::Scatter { is_uplink_idle: true }];
-const SPARE_WORK: &[Work] = &[build_reply(ServiceClass::Spare, true)];
+
+/// Lists the waiting work for the chunk after `sent_count` others, with the index of its transfer.
+fn list_work(
+    transfers: &[Transfer],
+    sent_count: u64,
+) -> impl Iterator<Item = (usize, Work)> + use<> {
+    let promoted_urgency = match sent_count {
+        count if count.is_multiple_of(RARE_BACKGROUND_PERIOD) => Urgency::Rare,
+        count if count.is_multiple_of(BACKGROUND_PERIOD) => Urgency::Live,
+        _ => Urgency::Background,
+    };
+    let mut keys = Vec::new();
+    for (position, transfer) in transfers.iter().enumerate() {
+        for (work, live_urgency, other_urgency) in URGENCIES {
+            let is_waiting = match work {
+                Work::Push => transfer.queue.has_pushes(),
+                Work::Scatter { .. } => transfer.scatter.is_some() && !transfer.is_held_back,
+                Work::Reply(_) => transfer.queue.has_open_requests(),
+            };
+            // A promoted transfer goes before the live ones of that urgency.
+            let rank = match (transfer.lifecycle.is_live(), other_urgency) {
+                (true, _) => Some((live_urgency, true)),
+                (false, Some(Urgency::Background)) => {
+                    Some((promoted_urgency, promoted_urgency == Urgency::Background))
+                }
+                (false, urgency) => urgency.map(|urgency| (urgency, true)),
+            };
+            keys.extend(rank.filter(|_| is_waiting).map(|rank| (rank, position, work)));
+        }
+    }
+    keys.sort_unstable();
+    keys.into_iter().map(|(_, position, work)| (position, work))
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Uplink {
@@ -89,38 +129,17 @@ impl Uplink {
             return;
         }
         let live_count = transfers.iter().take_while(|it| it.lifecycle.is_live()).count();
-        let list_background = |period| match self.sent_count.is_multiple_of(period) {
-            true => live_count..transfers.len(),
-            false => 0..0,
-        };
-        let stages = [
-            (list_background(URGENT_BACKGROUND_PERIOD), BACKGROUND_WORK),
-            (0..live_count, URGENT_WORK),
-            (list_background(BACKGROUND_PERIOD), BACKGROUND_WORK),
-            (0..live_count, LIVE_WORK),
-            (0..transfers.len(), BACKGROUND_WORK),
-            (0..transfers.len(), IDLE_WORK),
-            (0..transfers.len(), SPARE_WORK),
-        ];
-        for (positions, works) in stages {
-            for position in positions {
-                let is_held_back = is_held_back(&transfers[..=position], outbox);
-                let transfer = &mut transfers[position];
-                for work in works
-                    .iter()
-                    .filter(|work| !(is_held_back && matches!(work, Work::Scatter { .. })))
-                {
-                    if let Some((peer, delivery, chunk)) =
-                        self.select_chunk(now, *work, transfer, bodies, outbox)
-                    {
-                        transfer.send_chunk(now, peer, delivery, &chunk, outbox);
-                        if outbox.links[peer].get_service_class() != ServiceClass::Preferred {
-                            drain_kernel_queue(now, &transfers[..live_count], outbox);
-                        }
-                        (self.sent_count, self.wake_at) = (self.sent_count + 1, Some(now));
-                        return;
-                    }
+        for (position, work) in list_work(transfers, self.sent_count) {
+            let transfer = &mut transfers[position];
+            if let Some((peer, delivery, chunk)) =
+                self.select_chunk(now, work, transfer, bodies, outbox)
+            {
+                transfer.send_chunk(now, peer, delivery, &chunk, outbox);
+                if outbox.links[peer].get_service_class() != ServiceClass::Preferred {
+                    drain_kernel_queue(now, &transfers[..live_count], outbox);
                 }
+                (self.sent_count, self.wake_at) = (self.sent_count + 1, Some(now));
+                return;
             }
         }
         // Padding would compete with a live witness for the peer's downlink, and on a slow uplink
@@ -232,7 +251,7 @@ fn is_held_back<S: ChunkScheme>(transfers: &[Transfer], outbox: &Outbox<S>) -> b
             > outbox.links.get_uplink_bytes_per_us() * outbox.timing.deadline_us as f64 / 2.0
 }
 
-/// Ends each scatter that can gain nothing more. The timer of one that waits its turn does not run.
+/// Decides which scatters are held back, and ends each that can gain nothing more. The timer of one that waits its turn does not run.
 pub(crate) fn finish_scatters<S: ChunkScheme>(
     now: Timestamp,
     transfers: &mut [Transfer],
@@ -249,8 +268,10 @@ pub(crate) fn finish_scatters<S: ChunkScheme>(
             it.scatters_before(&transfers[position])
                 && it.scatter.as_ref().is_some_and(|it| it.is_using_uplink(now, &outbox.timing))
         };
-        let is_waiting = (has_recipient && transfers[..position].iter().any(is_ahead))
-            || is_held_back(&transfers[..=position], outbox);
+        let is_held_back = is_held_back(&transfers[..=position], outbox);
+        let is_waiting =
+            is_held_back || (has_recipient && transfers[..position].iter().any(is_ahead));
+        transfers[position].is_held_back = is_held_back;
         let Transfer { scatter: slot, availability, queue, forecasts, lifecycle, .. } =
             &mut transfers[position];
         let Some(scatter) = slot else { continue };

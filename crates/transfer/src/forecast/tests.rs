@@ -188,6 +188,7 @@ fn cancellations_are_split_into_frames_within_the_length_limit() {
         queue: Default::default(),
         forecasts: Forecasts::default(),
         scatter: None,
+        is_held_back: false,
         has_invited_peers: true,
         queried_peers: None,
         discarded_senders: Default::default(),

@@ -1,0 +1,200 @@
+//! Which bodies get memory. A body gives way to a higher [`Priority`], the lowest body first.
+
+use std::cmp::Reverse;
+
+use witness_commitment::{Commitment, CommitmentId};
+use witness_commitment_store::CommitmentStore;
+use witness_link::Timing;
+use witness_primitives::{PeerKey, Timestamp};
+use witness_wire::ChunkScheme;
+
+use crate::availability::Exchange;
+use crate::bodies::Body;
+use crate::outbox::{Outbox, Output};
+use crate::priority::{Class, Priority, is_below_limit};
+use crate::table::Table;
+use crate::transfer::Transfer;
+
+/// Two large witnesses keep the link busy while one of them waits for its last chunks.
+const BACKGROUND_DOWNLOADS_MAX: u32 = 2;
+/// Large bodies that were fetched for one peer, and that it has yet to take. Its further downloads
+/// wait, because they would evict those.
+const UNSERVED_BODIES_MAX: u32 = 2;
+
+/// Returns true if the peer for which the transfer exists was sent the witness, and no other takes it.
+fn is_served(transfer: &Transfer) -> bool {
+    let Some(client) = transfer.lifecycle.get_client() else { return false };
+    let is_other_receiver = |(peer, exchange): (PeerKey, &Exchange)| {
+        peer != client && !exchange.is_complete() && exchange.get_offered_count() > 0
+    };
+    !transfer.is_unserved(client)
+        && !transfer.queue.has_open_requests()
+        && !transfer.availability.list_exchanges().any(is_other_receiver)
+}
+
+impl<S: ChunkScheme> Table<S> {
+    /// Reserves the whole body of a download, if that displaces nothing more important.
+    pub fn reserve_memory(
+        &mut self,
+        now: Timestamp,
+        id: &CommitmentId,
+        store: &CommitmentStore,
+        outbox: &mut Outbox<S>,
+    ) -> bool {
+        if self.bodies.find_body(id).is_some() {
+            return true;
+        }
+        let Some(transfer) = self.find_transfer(id) else { return false };
+        let (commitment, priority) =
+            (*transfer.get_commitment(), transfer.lifecycle.get_priority());
+        let client = transfer.lifecycle.get_client();
+        let is_unserved = |it: &&Transfer| client.is_some_and(|peer| it.is_unserved(peer));
+        let unserved = self.list_transfers().iter().filter(is_unserved);
+        let ahead = self.list_transfers_in_memory().filter(|it| {
+            it.downloads_before(now, &commitment.producer, &outbox.timing)
+                && !it.lifecycle.is_live()
+                && it.lifecycle.get_class() <= priority.class
+        });
+        let is_admitted =
+            is_below_limit(ahead.map(Transfer::get_chunk_count), BACKGROUND_DOWNLOADS_MAX)
+                && is_below_limit(unserved.map(Transfer::get_chunk_count), UNSERVED_BODIES_MAX)
+                && self.evict_bodies(now, &commitment, priority, store, outbox);
+        if is_admitted {
+            self.bodies.reserve_body(now, *id, commitment, client.is_some());
+        }
+        is_admitted
+    }
+
+    fn list_transfers_in_memory(&self) -> impl Iterator<Item = &Transfer> {
+        self.list_transfers().iter().filter(|it| self.bodies.find_body(&it.id).is_some())
+    }
+
+    /// Makes room for the body of `commitment`. Evicts nothing and returns false if that is impossible.
+    pub fn evict_bodies(
+        &mut self,
+        now: Timestamp,
+        commitment: &Commitment,
+        priority: Priority,
+        store: &CommitmentStore,
+        outbox: &mut Outbox<S>,
+    ) -> bool {
+        let mut excess_bytes = self.bodies.get_excess_bytes(commitment);
+        if excess_bytes == 0 {
+            return true;
+        }
+        let timing = &outbox.timing;
+        let claim =
+            priority.apply_signer_share(now, &commitment.producer, self.list_transfers(), timing);
+        // The first transfer keeps its memory, so that an overloaded node completes it.
+        let first = (self.list_transfers_in_memory())
+            .find(|it| it.is_in_progress() && it.lifecycle.get_priority() <= priority);
+        let mut candidates: Vec<_> = (self.bodies.list_bodies())
+            .filter(|(id, body)| !body.is_pinned() && first.is_none_or(|it| it.id != **id))
+            .filter_map(|(id, body)| {
+                let held = self.rank_body(now, id, body, timing);
+                self.can_evict(now, claim, (id, body, held), timing)
+                    .then(|| (Reverse(held), *id, body.get_cost_bytes()))
+            })
+            .collect();
+        if candidates.iter().map(|(.., cost_bytes)| cost_bytes).sum::<u64>() < excess_bytes {
+            return false;
+        }
+        candidates.sort_unstable();
+        for (_, id, cost_bytes) in candidates {
+            self.evict_body(now, id, store, outbox);
+            excess_bytes = excess_bytes.saturating_sub(cost_bytes);
+            if excess_bytes == 0 {
+                break;
+            }
+        }
+        true
+    }
+
+    /// Returns the priority at which `body` holds its memory.
+    fn rank_body(
+        &self,
+        now: Timestamp,
+        id: &CommitmentId,
+        body: &Body<S::Verified>,
+        timing: &Timing,
+    ) -> Priority {
+        let transfer = self.find_transfer(id);
+        let class = match transfer {
+            Some(transfer) if transfer.is_in_progress() => {
+                let (signer, lifecycle) = (&body.get_commitment().producer, &transfer.lifecycle);
+                let transfers = self.list_transfers();
+                return lifecycle.get_priority().apply_signer_share(now, signer, transfers, timing);
+            }
+            _ if !body.is_complete() => Class::Unneeded,
+            Some(transfer) if body.is_for_peer() && is_served(transfer) => Class::Unneeded,
+            Some(transfer) if transfer.lifecycle.is_live() => Class::InUse,
+            _ if body.is_recent(now, timing) => Class::InUse,
+            _ if self.has_reader && self.is_unread(id, body) => Class::Unread,
+            _ => Class::Unneeded,
+        };
+        Priority::from_use_time(class, body.get_use_time())
+    }
+
+    fn is_unread(&self, id: &CommitmentId, body: &Body<S::Verified>) -> bool {
+        !body.is_consumed() && !self.bodies.is_stored(id)
+    }
+
+    /// Returns true if `body`, at the priority `held`, gives way to `claim`. Old witnesses get the
+    /// memory of one body, also of a higher one, however fast live blocks arrive.
+    fn can_evict(
+        &self,
+        now: Timestamp,
+        claim: Priority,
+        (id, body, held): (&CommitmentId, &Body<S::Verified>, Priority),
+        timing: &Timing,
+    ) -> bool {
+        let (transfer, is_recent) = (self.find_transfer(id), body.is_recent(now, timing));
+        let has_only_live_bodies = || {
+            let live = self.list_transfers_in_memory().filter(|it| it.lifecycle.is_live());
+            live.count() == self.bodies.list_bodies().count()
+        };
+        match (claim.class, held.class) {
+            (Class::Unconfirmed, Class::InUse) => {
+                !is_recent || transfer.is_none_or(|it| it.lifecycle.get_class() != Class::Current)
+            }
+            (Class::Demanded | Class::Queued, Class::InUse) => {
+                (!is_recent || self.bodies.is_stored(id)) && has_only_live_bodies()
+            }
+            (Class::Background, Class::InUse) => {
+                let has_no_reader = !self.stores_unread_bodies
+                    && transfer.is_none_or(|it| !it.queue.has_open_requests());
+                !is_recent && (!self.is_unread(id, body) || has_no_reader) && has_only_live_bodies()
+            }
+            // It takes the memory of another download when that ends.
+            (Class::Background, Class::Unread) => {
+                now >= body.get_use_time() + timing.get_idle_us()
+                    || !self.list_transfers_in_memory().any(Transfer::is_downloading)
+            }
+            _ => claim.can_displace(held),
+        }
+    }
+
+    fn evict_body(
+        &mut self,
+        now: Timestamp,
+        id: CommitmentId,
+        store: &CommitmentStore,
+        outbox: &mut Outbox<S>,
+    ) {
+        // A live download that has no chunk yet loses only its reservation.
+        let transfer = self.find_transfer(&id);
+        if transfer
+            .is_some_and(|it| it.lifecycle.is_live() && it.availability.get_held_count() == 0)
+        {
+            return self.bodies.remove_body(&id);
+        }
+        if self.stores_unread_bodies
+            && self.bodies.find_body(&id).is_some_and(|body| !body.is_consumed())
+        {
+            self.store_body(&id, store, outbox);
+        }
+        outbox.push_output(Output::BodyEvicted);
+        self.record_evicted_download(id);
+        self.remove_body(now, &id, outbox);
+    }
+}
