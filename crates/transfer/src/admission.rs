@@ -157,6 +157,12 @@ impl Admission {
         self.demands.contains_key(&commitment.into())
     }
 
+    /// Returns true if a client waits for the witness. A header alone gives it no higher class than
+    /// the older missed witnesses, which a validator needs first.
+    pub fn is_read(&self, commitment: &Commitment) -> bool {
+        self.demands.get(&commitment.into()).is_some_and(|(_, is_read)| *is_read)
+    }
+
     /// Returns the blocks that are read or among the latest, by height.
     pub fn list_demands(&self, header_height: u64) -> Vec<BlockId> {
         let mut blocks: Vec<_> = self.demands.keys().copied().collect();

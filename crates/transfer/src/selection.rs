@@ -260,7 +260,7 @@ impl<S: ChunkScheme> Selection<'_, S> {
             let standing = Standing {
                 relevance: self.store.get_relevance(commitment),
                 has_header: self.store.has_header(commitment.into()),
-                is_demanded: !transfer.is_complete() && self.admission.is_demanded(commitment),
+                is_demanded: !transfer.is_complete() && self.admission.is_read(commitment),
                 is_origin: transfer.scatter.is_some(),
                 connected_at,
                 majority_completed_at: transfer.availability.get_majority_completion(),

@@ -2,7 +2,7 @@
 
 use witness_commitment::CommitmentId;
 use witness_commitment_store::{BodyState, Output as StoreOutput};
-use witness_peers::Output as PeersOutput;
+use witness_peers::{Output as PeersOutput, PeerRole};
 use witness_primitives::PeerKey;
 use witness_strategy::Shortfall;
 use witness_transfer::Output as TransferOutput;
@@ -79,8 +79,9 @@ impl<S: ChunkScheme> Node<S> {
                     self.store
                         .set_body_held(id, self.transfers.get_body_state(&id) == BodyState::Held);
                     self.transfers.add_commitment(now, id);
-                    // An announcement that has waited for the schedule has no source.
-                    if source.is_none() {
+                    // An announcement that has waited for the schedule has no source. A private
+                    // peer's witness reaches the network only through its sentries.
+                    if source.is_none_or(|peer| self.peers.get_role(peer) == PeerRole::Private) {
                         self.transfers.require_witness(now, id);
                     }
                     self.transfers.fetch_if_missed(

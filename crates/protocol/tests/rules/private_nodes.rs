@@ -260,10 +260,7 @@ fn oldest_witness_of_a_backlog_keeps_its_priority_in_a_small_memory_cache() {
     assert!(delays_ms[..4].is_sorted(), "the backlog arrives out of order: {delays_ms:?}");
 }
 
-/// An expected failure: a sentry opens the latest four witnesses itself, and the oldest only when a
-/// peer's search has stalled.
 #[test]
-#[should_panic(expected = "the oldest witness is not the first")]
 fn oldest_witness_of_a_backlog_passes_sentries_without_readers_first() {
     let delays_ms = measure_backlog_delays_ms(24, false);
     let is_oldest_first = delays_ms[1..4].iter().all(|it| *it >= delays_ms[0]);

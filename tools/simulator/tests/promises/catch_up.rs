@@ -86,5 +86,5 @@ fn backlog_of_small_witnesses_drains_over_long_paths_while_publishing_goes_on() 
     assert_eq!(read_times_us.len(), 600 * 5);
     let delays_us = read_times_us.iter().map(|((block, _), time_us)| time_us - due_times_us[block]);
     let delay_us = delays_us.max().unwrap();
-    assert!(delay_us < 5_000_000, "delay_us is {delay_us}");
+    assert!(delay_us < 3_500_000, "delay_us is {delay_us}");
 }
