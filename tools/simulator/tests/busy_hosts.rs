@@ -84,10 +84,8 @@ fn scans_of_peers_cost_cpu_time_only_with_a_hosts_section() {
     assert!((0.5..1.5).contains(&(added_ms / expected_ms)), "{added_ms} for {expected_ms}");
 }
 
-/// An expected failure: the producer sends to 40% of the roster, and takes offers from all of those.
-/// Its pauses are the same in both runs. With 10 recipients in the larger roster, the test passes.
+/// The pauses of the producer are the same in both runs.
 #[test]
-#[should_panic(expected = "a larger roster delays the blocks of a busy producer")]
 fn blocks_of_a_busy_producer_take_as_long_in_a_larger_roster() {
     let hosts = "{ producers = true, tunnel = true, cpu_speed = 0.15, \
         steal_percent = { min = 40, max = 40 } }";
