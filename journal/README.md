@@ -14,6 +14,8 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [mesh-push](mesh-push.md) | Dissemination without a roster |
 | [mesh-priorities](mesh-priorities.md) | The order and the rate of replies in a mesh |
 | [overload](overload.md) | Priorities and backpressure above capacity |
+| [priority-key](priority-key.md) | One key orders the link, the slots and memory |
+| [starved-nodes](starved-nodes.md) | A node that lacks CPU time and lags declines pushes, and its peers offer less |
 | [rounds](rounds.md) | Rounds of the event loop are long only in the middle of a download |
 | [io-threads](io-threads.md) | Reads and writes are jobs that move to other threads under load; the own TLS record layer stays |
 | [busy-hosts](busy-hosts.md) | The queue at each peer and the size of requests follow the request window |
