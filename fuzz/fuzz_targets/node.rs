@@ -66,6 +66,7 @@ enum PeerMessage {
     },
     Reject(u8, Indexes),
     Withdraw(u8),
+    Standby(u8, bool),
     Chunk {
         progress: ProgressFields,
         chunk: u8,
@@ -264,6 +265,9 @@ fn build_message(message: PeerMessage, now: Timestamp) -> Option<Message<RawChun
         }),
         PeerMessage::Reject(witness, indexes) => {
             Message::Reject(Reject { id: get_id(witness), indexes: indexes.list_values() })
+        }
+        PeerMessage::Standby(witness, is_standby) => {
+            Message::Standby(witness_wire::Standby { id: get_id(witness), is_standby })
         }
         PeerMessage::Withdraw(witness) => Message::Withdraw(get_id(witness)),
         PeerMessage::Chunk { progress, chunk, index, delivery } => {

@@ -55,10 +55,14 @@ pub struct LinkPolicy {
     pub is_unsolicited: bool,
     /// The peer gets a share of the witnesses that this node scatters.
     pub is_scatter_target: bool,
+    /// It was dialed because recipients had failed.
+    pub is_extra_target: bool,
     /// How much longer the peer's uplink takes for one chunk than a typical node's.
     pub excess_chunk_us: u64,
     /// The group in which the peer takes turns to get the chunks that are scattered to this node.
     pub push_group: Option<PushGroup>,
+    /// How many near peers get a new chunk that this peer pushes into the region.
+    pub regional_push_count: usize,
     /// The peer's offers count only after a wait, in which nearer peers may supply the same chunks.
     pub is_fallback: bool,
     /// This node asks the peer for forecasts.
@@ -189,6 +193,10 @@ impl Link {
 
     pub fn supports_push(&self) -> bool {
         self.extensions.contains(Extensions::PUSH)
+    }
+
+    pub fn supports_standby(&self) -> bool {
+        self.extensions.contains(Extensions::STANDBY)
     }
 
     pub fn exchanges_forecasts(&self) -> bool {

@@ -7,6 +7,7 @@
 
 mod mesh;
 mod regions;
+mod sample;
 mod search;
 mod shares;
 mod swarm;
@@ -52,6 +53,8 @@ pub enum Shortfall {
     /// No peer has the data of this height. Report it again, at most 24 s later, while that lasts:
     /// first its expected holders are dialed, and after 3 s all roster nodes in turn.
     Holder { height: u64 },
+    /// So many recipients of this node's scatter have failed that its other connections may have too.
+    Recipients,
     /// No peer knows the commitment that a header names.
     Commitment,
 }

@@ -1,16 +1,17 @@
 //! The strategy of a roster node: random neighbors in every region, and a sample while it is an origin.
 //!
-//! An origin scatters to its sample. Each chunk is pushed once, to the recipient's neighbors in other
-//! regions, and spreads within each region by requests.
+//! An origin scatters to its sample. Each chunk is pushed to the recipient's neighbors in every region,
+//! once more within a large region, and then spreads by requests.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use witness_commitment::{CHUNK_LEN, PublicKey};
 use witness_peers::{PeerRole, Roster, Rosters};
 use witness_primitives::{SECOND_US, Timestamp, TokenBucket};
-use witness_transfer::{LinkPolicy, PushGroup};
+use witness_transfer::{LinkPolicy, PushGroup, RECIPIENT_COUNT_MAX};
 
 use crate::regions::Regions;
+use crate::sample::{Sample, get_sample_len};
 use crate::search::Search;
 use crate::shares::Shares;
 use crate::{Shortfall, Strategy, View, plan_client_link};
@@ -19,16 +20,17 @@ use crate::{Shortfall, Strategy, View, plan_client_link};
 const OWN_REGION_DIAL_COUNT: f64 = 12.0;
 /// The nodes of each other region that each node dials.
 const OTHER_REGION_DIAL_COUNT: f64 = 2.5;
-/// The part of a sampled node's uplink that pushes should take.
+/// The nodes of other regions that dial one node, on average. Only a very small region reaches it.
+const OTHER_REGION_INBOUND_MAX: f64 = 128.0;
+/// The part of a recipient's uplink that pushes should take.
 const PUSH_UPLINK_SHARE: f64 = 0.15;
 /// The fewest nodes of a region that get each chunk by a push.
 const PUSH_COUNT_MIN: f64 = 2.0;
+/// Those push it on to one node in this many of their region, so few pushes meet a request.
+const NODES_PER_REGIONAL_PUSH: usize = 10;
+/// Each of them has about three times as many neighbors in its region.
+const REGIONAL_PUSH_COUNT_MAX: usize = 8;
 
-/// The sample is twice the part of the roster that may be faulty, so it needs no secrecy.
-const SAMPLE_PERCENT: usize = 40;
-const SAMPLE_NODES_MAX: usize = 1024;
-/// A sample is chosen when the round trip to every region is known, or after this time.
-const MEASUREMENT_US: u64 = SECOND_US;
 /// Catch-up counts the replies of neighbors, so rounding in tiny regions must not leave fewer.
 const NEIGHBORS_MIN: usize = 3;
 /// Neighbors that are added for failing ones. The oldest that is not required gives way.
@@ -48,7 +50,6 @@ pub struct Swarm {
     /// Of each admitted roster, by ascending version.
     shares: Vec<Shares>,
     search: Search,
-    started_at: Timestamp,
     /// The neighbors that this node dials for good.
     neighbors: BTreeSet<PublicKey>,
     /// When each extra neighbor was added, or was last required.
@@ -62,7 +63,7 @@ pub struct Swarm {
     cursors: Vec<usize>,
     /// The region at which `replenish_neighbors` continues.
     next_region: usize,
-    sample: BTreeSet<PublicKey>,
+    sample: Sample,
 }
 
 /// Lists the other nodes in the roster's cyclic order, from `own_identity`. It is empty if that is no member.
@@ -86,7 +87,6 @@ impl Swarm {
         let mut swarm = Self {
             shares: rosters.iter_rosters().map(Shares::new).collect(),
             search: Search::new(rosters.iter_rosters().cloned().collect(), *seed),
-            started_at: now,
             neighbors: BTreeSet::new(),
             extra_neighbors: BTreeMap::new(),
             required_neighbors: BTreeSet::new(),
@@ -94,7 +94,7 @@ impl Swarm {
             extra_budget: TokenBucket::default(),
             cursors: Vec::new(),
             next_region: 0,
-            sample: BTreeSet::new(),
+            sample: Sample::new(now),
             regions,
         };
         for region in 0..swarm.regions.count_regions() {
@@ -199,46 +199,12 @@ impl Swarm {
         }
         // With very many regions, a node dials into some of them only.
         let seed_count = OTHER_REGION_DIAL_COUNT.min(20.0 / self.regions.count_regions() as f64);
-        (size / 64.0).max(seed_count.min(size * 0.25))
+        let outside_count = self.regions.get_roster().nodes.len() as f64 - size;
+        seed_count.min(size * 0.25).min(OTHER_REGION_INBOUND_MAX * size / outside_count)
     }
 
     fn is_own_neighbor(&self, identity: &PublicKey) -> bool {
         self.neighbors.contains(identity) || self.extra_neighbors.contains_key(identity)
-    }
-
-    /// Returns the nearest nodes, or nothing while the distances are being measured.
-    fn select_sample(&self, now: Timestamp, view: View) -> BTreeSet<PublicKey> {
-        let mut rtts_us = vec![Vec::new(); self.regions.count_regions()];
-        for link in view.links {
-            if let Some((region, rtt_us)) =
-                self.regions.find_region(&link.identity).zip(link.rtt_us)
-            {
-                rtts_us[region].push(rtt_us);
-            }
-        }
-        let get_distance = |(region, mut rtts_us): (usize, Vec<u64>)| {
-            rtts_us.sort_unstable();
-            let median_us = rtts_us.get(rtts_us.len() / 2).copied().unwrap_or(u64::MAX);
-            (if region == self.regions.get_own_region() { 0 } else { median_us }, region)
-        };
-        let mut distances: Vec<_> = rtts_us.into_iter().enumerate().map(get_distance).collect();
-        distances.sort_unstable();
-        let sample_len = self.get_sample_len();
-        let is_known = |(distance_us, _): &&(u64, usize)| {
-            *distance_us < u64::MAX || now > self.started_at + MEASUREMENT_US
-        };
-        let nearest = distances
-            .iter()
-            .take_while(is_known)
-            .flat_map(|(_, region)| self.regions.list_candidates(*region));
-        Some(nearest.take(sample_len).collect())
-            .filter(|sample: &BTreeSet<_>| sample.len() == sample_len)
-            .unwrap_or_default()
-    }
-
-    fn get_sample_len(&self) -> usize {
-        let other_count = self.regions.get_roster().nodes.len() - 1;
-        (other_count * SAMPLE_PERCENT).div_ceil(100).min(SAMPLE_NODES_MAX)
     }
 
     fn add_extra_neighbor(&mut self, now: Timestamp, identity: PublicKey) -> bool {
@@ -311,16 +277,15 @@ impl Strategy for Swarm {
         self.search.update_targets(now, view.links, |identity| {
             *identity != own_identity && !self.neighbors.contains(identity)
         });
-        if !view.is_origin {
-            self.sample.clear();
-        } else if self.sample.is_empty() {
-            self.sample = self.select_sample(now, view);
+        match view.is_origin {
+            true => self.sample.update_nodes(now, &self.regions, view.links),
+            false => self.sample.remove_all_nodes(),
         }
         self.neighbors
             .iter()
             .chain(self.extra_neighbors.keys())
             .chain(self.search.iter_targets())
-            .chain(&self.sample)
+            .chain(self.sample.list_nodes())
             .copied()
             .collect()
     }
@@ -329,15 +294,23 @@ impl Strategy for Swarm {
         let own_region = self.regions.get_own_region();
         // Any node may dial this one, so only as many count as an honest roster would send.
         let mut inbound_counts = vec![0.0; self.regions.count_regions()];
-        let sample_share = (2.0 / self.get_sample_len() as f64).clamp(1.0 / 30.0, 1.0);
-        // Pushes take this part of each sampled node's uplink, beside what its own region needs.
-        let push_count = (self.get_sample_len() as f64 * PUSH_UPLINK_SHARE
+        let sample_share = (2.0 / get_sample_len(&self.regions) as f64).clamp(1.0 / 30.0, 1.0);
+        // Pushes take this part of each recipient's uplink, beside what its own region needs.
+        let recipient_count = get_sample_len(&self.regions).min(RECIPIENT_COUNT_MAX);
+        let push_count = (recipient_count as f64 * PUSH_UPLINK_SHARE
             / self.regions.count_regions() as f64)
             .max(PUSH_COUNT_MIN) as usize;
         let get_chunk_us = |mbit: Option<u32>| {
             mbit.map_or(0, |mbit| 8 * CHUNK_LEN as u64 / u64::from(mbit.max(1)))
         };
         let typical_chunk_us = get_chunk_us(self.get_typical_mbit());
+        let own_chunk_us =
+            get_chunk_us(self.regions.find_uplink_mbit(&self.regions.get_own_identity()));
+        let pushed_count = self.regions.list_candidates(own_region).len() / NODES_PER_REGIONAL_PUSH;
+        // On a slow uplink, a later push would arrive after a request to another holder.
+        let regional_push_count = (pushed_count / push_count).min(REGIONAL_PUSH_COUNT_MAX)
+            * typical_chunk_us as usize
+            / own_chunk_us.max(typical_chunk_us).max(1) as usize;
         let plan_link = |link: &crate::LinkView| {
             if let Some(policy) = plan_client_link(link) {
                 return (policy, true);
@@ -354,11 +327,13 @@ impl Strategy for Swarm {
             let is_searched = self.search.is_target(&link.identity);
             let policy = LinkPolicy {
                 is_neighbor: is_neighbor || is_searched,
-                is_unsolicited: !is_own && !self.sample.contains(&link.identity),
-                is_scatter_target: is_expected || self.sample.contains(&link.identity),
+                is_unsolicited: !is_own && !self.sample.contains_node(&link.identity),
+                is_scatter_target: is_expected || self.sample.contains_node(&link.identity),
+                is_extra_target: self.sample.is_extra_node(&link.identity),
                 excess_chunk_us: get_chunk_us(self.regions.find_uplink_mbit(&link.identity))
                     .saturating_sub(typical_chunk_us),
                 push_group: is_expected.then_some(PushGroup { index: region, push_count }),
+                regional_push_count: if region == own_region { 0 } else { regional_push_count },
                 is_fallback: !is_near,
                 downlink_share: match is_neighbor || link.remote_use.is_origin {
                     true if is_near => sample_share.max(1.0 / 12.0),
@@ -375,7 +350,7 @@ impl Strategy for Swarm {
     fn handle_shortfall(&mut self, now: Timestamp, shortfall: Shortfall) -> bool {
         match shortfall {
             Shortfall::Peer(identity) => {
-                let is_only_sampled = (self.sample.contains(&identity)
+                let is_only_sampled = (self.sample.contains_node(&identity)
                     || self.search.is_target(&identity))
                     && !self.is_own_neighbor(&identity);
                 let Some(region) = self.regions.find_region(&identity).filter(|_| !is_only_sampled)
@@ -403,6 +378,12 @@ impl Strategy for Swarm {
             Shortfall::Holder { height } => {
                 self.search.report_height(now, height);
                 self.add_candidates_everywhere(now, |swarm, it| swarm.has_share(it, height))
+            }
+            Shortfall::Recipients => {
+                let Self { sample, regions, neighbors, extra_neighbors, .. } = self;
+                sample.add_extra_nodes(now, regions, |it| {
+                    neighbors.contains(it) || extra_neighbors.contains_key(it)
+                })
             }
             Shortfall::Commitment => self.add_candidates_everywhere(now, |_, _| true),
         }

@@ -188,3 +188,61 @@ fn only_reachable_nodes_are_found_and_kept() {
         assert_eq!(host.advance_second(|_| true), neighbors);
     }
 }
+
+/// Returns the round trip from region 0, which grows with the region's index.
+fn build_link(roster: &Roster, identity: PublicKey) -> LinkView {
+    let region = &roster.nodes[roster.find_index(&identity).unwrap()].region;
+    let rtt_us = Some(1000 + 20_000 * region["region".len()..].parse::<u64>().unwrap());
+    LinkView {
+        identity,
+        role: PeerRole::Roster,
+        rtt_us,
+        supplied_at: None,
+        remote_use: Default::default(),
+    }
+}
+
+/// Returns the nodes that `swarm` dials as an origin, once it has measured its neighbors.
+fn select_origin_targets(
+    swarm: &mut Swarm,
+    roster: &Roster,
+    now: Timestamp,
+) -> BTreeSet<PublicKey> {
+    let links: Vec<_> =
+        swarm.list_neighbors().into_iter().map(|it| build_link(roster, it)).collect();
+    swarm.select_targets(now, View { links: &links, is_origin: true })
+}
+
+#[test]
+fn connections_of_an_origin_do_not_grow_with_the_roster() {
+    for factor in [10, 30, 100, 200] {
+        let roster = build_roster(&[12, 13, 10, 15, 20, 30].map(|size| size * factor));
+        let mut swarm = build_swarm(&build_peers(roster.clone()), 0);
+        let (neighbors, targets) =
+            (swarm.list_neighbors(), select_origin_targets(&mut swarm, &roster, 0));
+        assert!(neighbors.len() <= 27 && (96..=110).contains(&targets.len()), "factor is {factor}");
+        // The faulty fifth is the origin's region and most of the next.
+        let is_faulty = |it: &&PublicKey| roster.find_index(it) < Some(20 * factor);
+        assert!(targets.iter().filter(is_faulty).count() <= 60);
+        for second in 1..100 {
+            swarm.handle_shortfall(second * SECOND_US, Shortfall::Recipients);
+            let extended = select_origin_targets(&mut swarm, &roster, second * SECOND_US);
+            assert!(extended.is_superset(&targets));
+            assert!((48..=96).contains(&(extended.len() - targets.len())));
+        }
+        assert_eq!(select_origin_targets(&mut swarm, &roster, 200 * SECOND_US), targets);
+    }
+}
+
+#[test]
+fn nodes_of_a_small_region_are_not_dialed_by_a_share_of_the_roster() {
+    let peers = build_peers(build_roster(&[4, 5000, 5000]));
+    let count_dials = |index: usize| {
+        let seed = blake3::hash(&index.to_be_bytes()).into();
+        let swarm = Swarm::new(0, peers.get_rosters(), &get_identity(index), &seed).unwrap();
+        swarm.list_neighbors().into_iter().filter(|it| *it < get_identity(4)).count()
+    };
+    // One node in 50 stands for the others.
+    let inbound_count = (4..10_004).step_by(50).map(count_dials).sum::<usize>() * 50 / 4;
+    assert!((32..=256).contains(&inbound_count), "inbound_count is {inbound_count}");
+}

@@ -6,6 +6,8 @@ use witness_link::{Link, Links, Timing};
 use witness_primitives::{PeerKey, PeerMap, PeerSet, Timestamp};
 use witness_wire::{ChunkSet, ChunkSummary, Progress, iterate_word};
 
+use crate::offer_queue::OfferQueue;
+
 /// More waiting offers of one peer are merged into the latest.
 const WAITING_OFFERS_MAX: usize = 8;
 /// The interval of offers to a starved peer, as a multiple of the usual one.
@@ -30,6 +32,10 @@ pub(crate) struct Exchange {
     is_origin: bool,
     /// The peer had the chunks before they spread.
     was_origin: bool,
+    /// The peer is an origin that has other recipients, and needs no offers.
+    is_standby: bool,
+    /// This node is such an origin. The peer's offers are out of date, so no count includes them.
+    is_muted: bool,
     /// The peer has rejected a request, so its next offer counts even without a new chunk.
     has_rejected: bool,
     /// The peer sent an invalid chunk, so nothing more of this witness is exchanged with it.
@@ -52,6 +58,18 @@ impl Exchange {
 
     pub fn is_complete(&self) -> bool {
         self.completed_at.is_some()
+    }
+
+    pub fn get_completion_time(&self) -> Option<Timestamp> {
+        self.completed_at
+    }
+
+    pub fn is_muted(&self) -> bool {
+        self.is_muted
+    }
+
+    pub fn has_advertised_origin(&self) -> bool {
+        self.advertised_is_origin
     }
 
     pub fn is_origin(&self) -> bool {
@@ -84,7 +102,8 @@ pub(crate) struct Availability {
     /// `held` as it is sent, built when first needed.
     summary: Option<ChunkSummary>,
     exchanges: PeerMap<Exchange>,
-    /// For each chunk, how many peers offer it.
+    offer_queue: OfferQueue,
+    /// For each chunk, how many peers offer it that are not muted.
     holder_counts: Vec<u16>,
     /// The peers whose `offered_count` is not 0.
     offering_count: usize,
@@ -109,6 +128,7 @@ impl Availability {
             requested: ChunkSet::default(),
             summary: None,
             exchanges: PeerMap::new(),
+            offer_queue: OfferQueue::default(),
             holder_counts,
             offering_count: 0,
             spread: ChunkSet::default(),
@@ -137,6 +157,7 @@ impl Availability {
         self.held_count += u32::from(self.held.insert(index));
         self.full_word_count = find_incomplete_word(&self.held, self.full_word_count);
         self.summary = None;
+        self.offer_queue.record_new_chunk();
     }
 
     pub fn was_requested(&self, index: u32) -> bool {
@@ -157,6 +178,11 @@ impl Availability {
 
     pub fn list_exchanges(&self) -> impl Iterator<Item = (PeerKey, &Exchange)> {
         self.exchanges.iter()
+    }
+
+    /// Iterates over the exchanges that `get_holder_count` includes.
+    pub fn list_reporters(&self) -> impl Iterator<Item = &Exchange> {
+        self.exchanges.values().filter(|exchange| !exchange.is_muted)
     }
 
     /// Counts the missing chunks that a peer other than an origin offers.
@@ -180,21 +206,56 @@ impl Availability {
         let is_new = !self.exchanges.contains_key(peer);
         if is_new {
             self.exchanges.insert(peer, Exchange::default());
+            self.offer_queue.schedule_peer(peer, 0);
         }
         is_new
     }
 
     pub fn remove_peer(&mut self, peer: PeerKey) {
+        self.set_muted(peer, true);
         let Some(exchange) = self.exchanges.remove(peer) else { return };
+        self.offer_queue.remove_peer(peer);
         self.waiting_peers.remove(peer);
         self.suppliers.remove(peer);
         self.offering_count -= usize::from(exchange.offered_count > 0);
-        for (index, holder_count) in (0..).zip(&mut self.holder_counts) {
-            *holder_count -= u16::from(exchange.offered.contains(index));
-            if *holder_count == 0 {
-                self.spread.remove(index);
+    }
+
+    /// Excludes the offers of `peer` from the holder counts, or includes them again, and reviews the
+    /// offers to it. Returns true if `is_muted` is a change.
+    pub fn set_muted(&mut self, peer: PeerKey, is_muted: bool) -> bool {
+        let Some(exchange) = self.exchanges.get_mut(peer) else { return false };
+        self.offer_queue.schedule_peer(peer, 0);
+        if std::mem::replace(&mut exchange.is_muted, is_muted) == is_muted {
+            return false;
+        }
+        for word_index in 0..self.chunk_count.div_ceil(64) as usize {
+            for index in iterate_word(word_index, exchange.offered.get_word(word_index)) {
+                let count = &mut self.holder_counts[index as usize];
+                *count = if is_muted { *count - 1 } else { *count + 1 };
+                if *count == 0 {
+                    self.spread.remove(index);
+                }
             }
         }
+        true
+    }
+
+    /// Takes the `Standby` frame of `peer`.
+    pub fn set_standby(&mut self, peer: PeerKey, is_standby: bool) {
+        self.update_exchange(peer, |exchange| exchange.is_standby = is_standby);
+    }
+
+    /// Applies `change`, which may make an offer to `peer` due.
+    fn update_exchange(&mut self, peer: PeerKey, change: impl FnOnce(&mut Exchange)) {
+        if let Some(exchange) = self.exchanges.get_mut(peer) {
+            change(exchange);
+            self.offer_queue.schedule_peer(peer, 0);
+        }
+    }
+
+    /// Call it when this node has ceased to be an origin.
+    pub fn review_all_offers(&mut self) {
+        self.exchanges.keys().for_each(|peer| self.offer_queue.schedule_peer(peer, 0));
     }
 
     /// Forgets the offers of `peer`, and ignores its later ones.
@@ -205,18 +266,12 @@ impl Availability {
 
     /// Makes the next offer to `peer` due, also if the peer lacks none of its chunks.
     pub fn schedule_offer(&mut self, peer: PeerKey) {
-        self.exchanges
-            .get_mut(peer)
-            .into_iter()
-            .for_each(|exchange| exchange.is_offer_pending = true);
+        self.update_exchange(peer, |exchange| exchange.is_offer_pending = true);
     }
 
     /// Assumes that `peer` has ignored all earlier offers.
     pub fn repeat_offers(&mut self, peer: PeerKey) {
-        self.exchanges
-            .get_mut(peer)
-            .into_iter()
-            .for_each(|exchange| exchange.advertised = ChunkSummary::default());
+        self.update_exchange(peer, |exchange| exchange.advertised = ChunkSummary::default());
     }
 
     /// Takes the offers of `progress`, which count from `usable_at`. Returns true if any was new.
@@ -232,14 +287,16 @@ impl Availability {
         if exchange.is_excluded {
             return false;
         }
-        exchange.is_origin = progress.is_origin;
+        if std::mem::replace(&mut exchange.is_origin, progress.is_origin) != progress.is_origin {
+            self.offer_queue.schedule_peer(peer, 0);
+        }
         exchange.was_origin |= progress.is_origin;
         let previous_count = exchange.offered_count;
         for (word_index, word) in progress.chunks.list_words(self.chunk_count) {
             let added_bits = exchange.offered.insert_word(word_index, word);
             exchange.offered_count += added_bits.count_ones();
             self.spread.insert_word(word_index, if progress.is_origin { 0 } else { word });
-            iterate_word(word_index, added_bits)
+            iterate_word(word_index, if exchange.is_muted { 0 } else { added_bits })
                 .for_each(|index| self.holder_counts[index as usize] += 1);
         }
         if exchange.offered_count == self.chunk_count {
@@ -316,8 +373,7 @@ impl Availability {
     /// Of two peers, the slower one therefore delays nothing.
     pub fn get_majority_completion(&self) -> Option<Timestamp> {
         let active = self
-            .exchanges
-            .values()
+            .list_reporters()
             .filter(|exchange| exchange.offered_count > 0 && !exchange.was_origin);
         let mut times: Vec<_> =
             active.map(|exchange| exchange.completed_at.unwrap_or(Timestamp::MAX)).collect();
@@ -325,27 +381,31 @@ impl Availability {
         times.get(times.len().saturating_sub(1) / 2).copied().filter(|time| *time < Timestamp::MAX)
     }
 
-    /// Returns the peers to which an offer is due: they lack a new chunk, or scatter and need the
-    /// report. `is_origin` says whether this node scatters to the peer of a link.
+    /// Returns the peers to which an offer may be due. Pass them to [`Self::list_offers_due`].
+    pub fn take_offer_candidates(&mut self, now: Timestamp) -> Vec<PeerKey> {
+        self.offer_queue.take_due_peers(now)
+    }
+
+    /// Returns the `candidates` to which an offer is due: they lack a new chunk, or scatter and need
+    /// the report. Each candidate's flag says whether this node is its origin.
     pub fn list_offers_due(
-        &self,
+        &mut self,
         now: Timestamp,
         links: &Links,
         timing: &Timing,
-        is_origin: impl Fn(PeerKey, &Link) -> bool,
+        candidates: Vec<(PeerKey, bool)>,
     ) -> Vec<PeerKey> {
         let mut word_indexes = 0..self.chunk_count.div_ceil(64) as usize;
         let held_word_end =
             word_indexes.rfind(|it| self.held.get_word(*it) != 0).map_or(0, |it| it + 1);
-        let is_due = |&(peer, exchange): &(PeerKey, &Exchange)| {
-            let link = &links[peer];
-            let interval_us = Self::get_offer_interval_us(exchange, link, links, timing);
-            if exchange.is_excluded
-                || exchange
-                    .advertised_at
-                    .is_some_and(|advertised_at| now < advertised_at + interval_us)
-            {
-                return false;
+        let mut due_peers = Vec::new();
+        for (peer, is_origin) in candidates {
+            let (exchange, link) = (&self.exchanges[peer], &links[peer]);
+            let is_forced = exchange.is_offer_pending || exchange.advertised_is_origin != is_origin;
+            let needs_news = !exchange.advertised_is_origin
+                && if exchange.is_origin { !exchange.is_standby } else { !exchange.is_complete() };
+            if exchange.is_excluded || !(is_forced || needs_news) {
+                continue;
             }
             // A peer that is ahead has other sources for the chunks that this node could request.
             let is_independent = links.is_starved()
@@ -363,13 +423,21 @@ impl Availability {
                     & !needless_bits
                     != 0
             };
-            exchange.is_offer_pending
-                || exchange.advertised_is_origin != is_origin(peer, link)
-                || (!exchange.advertised_is_origin
-                    && (exchange.is_origin || !exchange.is_complete())
-                    && (exchange.advertised.full_word_count as usize..held_word_end).any(has_news))
-        };
-        self.exchanges.iter().filter(is_due).map(|(peer, _)| peer).collect()
+            let interval_us = Self::get_offer_interval_us(exchange, link, links, timing);
+            let due_at = exchange.advertised_at.map_or(0, |it| it + interval_us);
+            if now < due_at {
+                self.offer_queue.schedule_peer(peer, due_at);
+            } else if is_forced
+                || (exchange.advertised.full_word_count as usize..held_word_end).any(has_news)
+            {
+                // The caller may defer the offer.
+                self.offer_queue.schedule_peer(peer, now + timing.tick_us);
+                due_peers.push(peer);
+            } else {
+                self.offer_queue.await_chunk(peer);
+            }
+        }
+        due_peers
     }
 
     /// An offer to a distant peer gains less by haste. A node that waits for a core offers less often,
@@ -404,6 +472,9 @@ impl Availability {
             false => ChunkSummary::default(),
         };
         if let Some(exchange) = self.exchanges.get_mut(peer) {
+            if exchange.advertised_is_origin != is_origin || !is_servable {
+                self.offer_queue.schedule_peer(peer, 0);
+            }
             (exchange.advertised, exchange.advertised_is_origin, exchange.is_offer_pending) =
                 (chunks.clone(), is_origin, false);
             exchange.advertised_at = is_servable.then_some(now);

@@ -5,8 +5,8 @@
 //! | Step of a chunk | Module |
 //! |---|---|
 //! | The origin gives it to one peer | `scatter` |
-//! | That peer pushes it once; requests are answered | `send_queue`, in the order of `uplink` |
-//! | Every holder offers it | `availability` |
+//! | That peer pushes it to every region; requests are answered | `send_queue`, in the order of `uplink` |
+//! | Every holder offers it | `availability`, when `offer_queue` says |
 //! | Every other node requests it | `scheduler`, in the rounds of `download` |
 //! | In a fixed mesh, the request precedes the chunk | `forecast` |
 //! | It is verified and kept | `receive`, `deferred`, `bodies` |
@@ -27,6 +27,7 @@ mod forecast;
 mod lifecycle;
 mod memory;
 mod missed;
+mod offer_queue;
 mod outbox;
 mod priority;
 mod probe;
@@ -45,5 +46,6 @@ mod uplink;
 pub use outbox::Output;
 pub use probe::{LinkProbe, TransferProbe};
 pub use rounds::compute_short_round_end;
+pub use scatter::RECIPIENT_COUNT_MAX;
 pub use transfers::{TransferConfig, Transfers};
 pub use witness_link::{LinkPolicy, PushGroup, ServiceClass};

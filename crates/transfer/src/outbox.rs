@@ -46,6 +46,8 @@ pub enum Output<S: ChunkScheme> {
         peer: PeerKey,
         is_lengthened: bool,
     },
+    /// A scatter needs recipients that are not connected yet.
+    RecipientsFailed,
     /// No connected peer supplies the witness.
     DownloadStalled(Commitment),
     /// Follows `DownloadStalled` for an old witness that a client waits for.

@@ -177,6 +177,8 @@ fn insert_chunk<S: ChunkScheme>(
         transfer.forward_chunk(now, peer, index, true, outbox);
     } else if let Some(scatter) = &mut transfer.scatter {
         scatter.add_foreign_chunk(now, index, &outbox.timing);
+    } else if delivery == Delivery::Push && sender_class.is_some() {
+        transfer.push_within_region(now, peer, index, outbox);
     }
     if transfer.is_complete() {
         transfer.lifecycle.record_completion(now);

@@ -183,6 +183,10 @@ impl SendQueue {
         self.clients.get(peer).is_some_and(|client| client.assigned.contains(index))
     }
 
+    pub fn get_assigned_word(&self, peer: PeerKey, word_index: usize) -> u64 {
+        self.clients.get(peer).map_or(0, |client| client.assigned.get_word(word_index))
+    }
+
     pub fn was_sent(&self, peer: PeerKey, index: u32) -> bool {
         self.is_assigned(peer, index) && !self.clients[peer].requests.contains(&index)
     }
@@ -275,11 +279,12 @@ impl SendQueue {
     }
 
     /// Queues a chunk for some peers of each push group, the farthest first. Peers take turns, and those whose offers have fallen behind are passed over.
+    /// With `regional_count`, it goes only to that many near peers.
     pub fn add_pushes(
         &mut self,
         now: Timestamp,
         source: PeerKey,
-        index: u32,
+        (index, regional_count): (u32, Option<usize>),
         availability: &Availability,
         links: &Links,
         timing: &Timing,
@@ -290,6 +295,7 @@ impl SendQueue {
             let can_take = !exchange.has_chunk(index)
                 && !exchange.is_excluded()
                 && !exchange.is_origin()
+                && (regional_count.is_none() || !link.get_policy().is_fallback)
                 && link.is_in_good_standing()
                 && link.has_forwarding_credit();
             if let Some(group) = link.get_policy().push_group.filter(|_| can_take) {
@@ -308,7 +314,7 @@ impl SendQueue {
         candidates.sort_unstable();
         let groups = candidates.chunk_by(|first, second| first.0 == second.0);
         let mut targets: Vec<_> = groups
-            .flat_map(|group| group.iter().take(group[0].0.push_count))
+            .flat_map(|group| group.iter().take(regional_count.unwrap_or(group[0].0.push_count)))
             .map(|(.., peer)| *peer)
             .collect();
         targets.sort_by_key(|peer| std::cmp::Reverse(links[*peer].get_rtt_us()));

@@ -6,13 +6,13 @@ use witness_commitment::{Commitment, CommitmentId, PublicKey, VerifiedAnnounceme
 use witness_commitment_store::Servable;
 use witness_link::{Link, ServiceClass, Timing};
 use witness_primitives::{FrameClass, PeerKey, Timestamp};
-use witness_wire::{Announce, ChunkScheme, Delivery, Message, Offer, Progress, Request};
+use witness_wire::{Announce, ChunkScheme, Delivery, Message, Offer, Progress, Request, Standby};
 
 use crate::availability::{Availability, Exchange};
 use crate::forecast::Forecasts;
 use crate::lifecycle::Lifecycle;
-use crate::outbox::Outbox;
-use crate::scatter::{self, Scatter};
+use crate::outbox::{Outbox, Output};
+use crate::scatter::{self, RecipientHistory, Scatter, ScatterContext};
 use crate::send_queue::SendQueue;
 
 /// The offers of a fallback peer or a starved one wait for at most this multiple of `queue_us`.
@@ -148,6 +148,7 @@ impl Transfer {
         self.queue.remove_peer(peer);
         self.discarded_senders.remove(&peer);
         self.forecasts.remove_peer(peer);
+        self.scatter.iter_mut().for_each(|scatter| scatter.remove_peer(peer));
         self.queried_peers.as_mut().map(|peers| peers.remove(&peer));
     }
 
@@ -187,12 +188,11 @@ impl Transfer {
 
     pub fn send_due_offers<S: ChunkScheme>(&mut self, now: Timestamp, outbox: &mut Outbox<S>) {
         if self.servable.is_some() {
-            for peer in self.availability.list_offers_due(
-                now,
-                &outbox.links,
-                &outbox.timing,
-                |peer, link| self.is_origin_for(peer, link),
-            ) {
+            let peers = self.availability.take_offer_candidates(now);
+            let is_origin = |peer| (peer, self.is_origin_for(peer, &outbox.links[peer]));
+            let roles: Vec<_> = peers.into_iter().map(is_origin).collect();
+            for peer in self.availability.list_offers_due(now, &outbox.links, &outbox.timing, roles)
+            {
                 // Backpressure: without offers, a private origin prefers its other sentries.
                 let is_deferred = outbox.links[peer].get_policy().service_class
                     == ServiceClass::Preferred
@@ -253,7 +253,8 @@ impl Transfer {
         outbox: &mut Outbox<S>,
     ) {
         let policy = outbox.links[peer].get_policy();
-        let is_used = policy.is_neighbor || (self.scatter.is_some() && policy.is_scatter_target);
+        let is_used =
+            policy.is_neighbor || self.scatter.as_ref().is_some_and(|it| it.has_recipient(peer));
         let is_spreading = self.lifecycle.get_publish_time().is_some();
         if !is_used || (self.is_complete() && !is_spreading) {
             return;
@@ -453,7 +454,71 @@ impl Transfer {
         if is_private || (is_new && self.scatter.is_some()) {
             self.start_scatter(now, index..index + 1, outbox);
         } else if self.scatter.is_none() && self.lifecycle.has_been_live() {
-            self.queue.add_pushes(now, source, index, &self.availability, links, timing);
+            self.queue.add_pushes(now, source, (index, None), &self.availability, links, timing);
+        }
+    }
+
+    /// Passes on a new chunk that a recipient has pushed into this node's region.
+    pub fn push_within_region<S: ChunkScheme>(
+        &mut self,
+        now: Timestamp,
+        source: PeerKey,
+        index: u32,
+        outbox: &Outbox<S>,
+    ) {
+        let Outbox { links, timing, .. } = outbox;
+        let count = links[source].get_policy().regional_push_count;
+        // An origin pushes only chunks that have spread.
+        let is_origin = self.availability.find_exchange(source).is_none_or(Exchange::is_origin);
+        if count > 0 && !is_origin && self.lifecycle.is_live() {
+            self.queue.add_pushes(
+                now,
+                source,
+                (index, Some(count)),
+                &self.availability,
+                links,
+                timing,
+            );
+        }
+    }
+
+    /// Starts a round of the scatter: it invites new recipients, and puts the other targets on standby.
+    pub fn update_recipients<S: ChunkScheme>(
+        &mut self,
+        now: Timestamp,
+        history: &mut RecipientHistory,
+        outbox: &mut Outbox<S>,
+    ) {
+        let Self { scatter: Some(scatter), availability, queue, .. } = self else { return };
+        let Outbox { links, timing, .. } = &*outbox;
+        let changes = scatter.start_round(
+            now,
+            &ScatterContext { availability, queue, links, timing },
+            history,
+        );
+        changes.added_peers.into_iter().for_each(|peer| self.invite_peer(now, peer, outbox));
+        if changes.needs_connections {
+            outbox.push_output(Output::RecipientsFailed);
+        }
+        let find_change = |(peer, exchange): (PeerKey, &Exchange)| {
+            let link = &outbox.links[peer];
+            let is_origin = self.is_origin_for(peer, link);
+            // A sentry needs its neighbors' offers for the other sentries' chunks.
+            let is_muted = scatter::is_target(link)
+                && self.scatter.as_ref().is_some_and(|it| !it.has_recipient(peer))
+                && (self.is_complete() || !link.get_policy().is_neighbor);
+            let has_changed =
+                is_muted != exchange.is_muted() || is_origin != exchange.has_advertised_origin();
+            has_changed.then_some((peer, is_muted))
+        };
+        for (peer, is_muted) in
+            Vec::from_iter(self.availability.list_exchanges().filter_map(find_change))
+        {
+            if self.availability.set_muted(peer, is_muted) && outbox.links[peer].supports_standby()
+            {
+                let standby = Standby { id: self.id, is_standby: is_muted };
+                outbox.send_message(now, peer, Message::Standby(standby));
+            }
         }
     }
 
@@ -464,9 +529,9 @@ impl Transfer {
         outbox: &mut Outbox<S>,
     ) {
         let is_new = self.scatter.is_none();
-        let scatter = self
-            .scatter
-            .get_or_insert_with(|| Scatter::new(now, self.availability.get_chunk_count()));
+        let scatter = self.scatter.get_or_insert_with(|| {
+            Scatter::new(now, self.availability.get_chunk_count(), self.queried_peers.is_some())
+        });
         indexes.for_each(|index| scatter.add_chunk(now, index));
         if is_new {
             self.invite_peers(now, outbox);

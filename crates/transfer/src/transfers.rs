@@ -19,6 +19,7 @@ use crate::priority::{Class, Priority};
 use crate::probe::{LinkProbe, TransferProbe};
 use crate::receive::{self, Arrival};
 use crate::rounds::compute_long_round_us;
+use crate::scatter::RecipientHistory;
 use crate::scheduler::{Ending, Scheduler};
 use crate::selection::Selection;
 use crate::starvation::StarvationDetector;
@@ -67,10 +68,10 @@ impl<S: ChunkScheme> Transfers<S> {
             config: default_config,
             admission: Admission::default(),
             table: Table::new(Bodies::new(memory_cache_bytes, stored), has_validator),
-            scheduler: Scheduler::new(random),
+            scheduler: Scheduler::new(random.clone()),
             deferred: DeferredChunks::new(),
-            uplink: Uplink::default(),
             starvation: StarvationDetector::default(),
+            uplink: Uplink::new(RecipientHistory::new(random)),
             outbox: Outbox::new(Links::new(), Timing::new(config.deadline_us, DEFAULT_UPLINK_MBIT)),
             next_tick_at: None,
             round_end_at: 0,
@@ -189,6 +190,11 @@ impl<S: ChunkScheme> Transfers<S> {
                 }));
             }
             Message::Reject(reject) => return Ok(self.receive_reject(now, peer, &reject)),
+            Message::Standby(standby) => {
+                if let Some(transfer) = self.table.find_transfer_mut(&standby.id) {
+                    transfer.availability.set_standby(peer, standby.is_standby);
+                }
+            }
             Message::Withdraw(id) => {
                 if let Some(transfer) = self.table.find_transfer_mut(&id) {
                     transfer.reset_peer(now, peer, &mut self.outbox);
@@ -461,6 +467,7 @@ impl<S: ChunkScheme> Transfers<S> {
         transfer.lifecycle.record_completion(now);
         self.outbox.links.record_publish();
         transfer.start_scatter(now, 0..commitment.get_chunk_count(), &mut self.outbox);
+        transfer.update_recipients(now, self.uplink.get_recipients_mut(), &mut self.outbox);
         self.update_priorities(now, store);
         crate::uplink::finish_scatters(now, self.table.list_transfers_mut().0, &self.outbox);
     }
@@ -573,6 +580,9 @@ impl<S: ChunkScheme> Transfers<S> {
             &mut self.outbox,
         );
         let transfers = self.table.list_transfers_mut().0;
+        for transfer in transfers.iter_mut() {
+            transfer.update_recipients(now, self.uplink.get_recipients_mut(), &mut self.outbox);
+        }
         crate::uplink::finish_scatters(now, transfers, &self.outbox);
         transfers.iter_mut().for_each(|transfer| transfer.send_due_offers(now, &mut self.outbox));
         self.uplink.wake(now);

@@ -7,7 +7,7 @@ use witness_wire::{ChunkScheme, Delivery, Message};
 
 use crate::bodies::{Bodies, ChunkLookup};
 use crate::outbox::{Outbox, Output};
-use crate::scatter::{Recipients, ScatterContext};
+use crate::scatter::{RecipientHistory, ScatterContext};
 use crate::send_queue::ReplyFilter;
 use crate::transfer::Transfer;
 
@@ -80,9 +80,9 @@ fn list_work(
     keys.into_iter().map(|(_, position, work)| (position, work))
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Uplink {
-    recipients: Recipients,
+    recipients: RecipientHistory,
     /// An origin sends no faster than most nodes can receive.
     scatter_pacer: Pacer,
     scatter_bytes_per_us: Option<f64>,
@@ -92,11 +92,21 @@ pub(crate) struct Uplink {
 }
 
 impl Uplink {
+    pub fn new(recipients: RecipientHistory) -> Self {
+        Self {
+            recipients,
+            scatter_pacer: Pacer::default(),
+            scatter_bytes_per_us: None,
+            sent_count: 0,
+            wake_at: None,
+        }
+    }
+
     pub fn set_scatter_rate(&mut self, bytes_per_us: Option<f64>) {
         self.scatter_bytes_per_us = bytes_per_us;
     }
 
-    pub fn get_recipients_mut(&mut self) -> &mut Recipients {
+    pub fn get_recipients_mut(&mut self) -> &mut RecipientHistory {
         &mut self.recipients
     }
 
@@ -284,6 +294,8 @@ pub(crate) fn finish_scatters<S: ChunkScheme>(
         }
         let Outbox { links, timing, .. } = outbox;
         let context = ScatterContext { availability, queue, links, timing };
-        slot.take_if(|scatter| scatter.is_finished(now, &context));
+        if slot.take_if(|scatter| scatter.is_finished(now, &context)).is_some() {
+            availability.review_all_offers();
+        }
     }
 }

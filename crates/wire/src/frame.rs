@@ -62,6 +62,7 @@ define_frames! {
     81 => ChainUpdate,
     88 => LookupRequest,
     89 => LookupReply,
+    96 => Standby,
 }
 
 /// Returns the length of the encoded frame, prefix included.

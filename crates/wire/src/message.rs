@@ -26,6 +26,8 @@ pub enum Message<R> {
     },
     /// Of [`Extensions::PUSH`]: how the sender uses this connection.
     LinkUse(LinkUse),
+    /// Of [`Extensions::STANDBY`].
+    Standby(Standby),
     /// Requests the given number of bytes, which open the congestion window.
     PaddingRequest(u32),
     Padding {
@@ -74,6 +76,8 @@ impl Extensions {
     pub const LOOKUP: Self = Self(1 << 4);
     /// Catch-up lists only the turns that it names, in full pages, and several requests may be open.
     pub const SEGMENT: Self = Self(1 << 5);
+    /// An origin can ask a peer to send it no offers.
+    pub const STANDBY: Self = Self(1 << 6);
     const NAMES: &[(Self, &str)] = &[
         (Self::PUSH, "push"),
         (Self::ROSTER, "roster"),
@@ -81,6 +85,7 @@ impl Extensions {
         (Self::CHAIN, "chain"),
         (Self::LOOKUP, "lookup"),
         (Self::SEGMENT, "segment"),
+        (Self::STANDBY, "standby"),
     ];
     /// Every extension of this release.
     pub const SUPPORTED: Self = Self((1 << Self::NAMES.len()) - 1);
@@ -156,6 +161,16 @@ pub struct Offer {
 }
 
 impl_field!(Offer { progress, is_query, is_stalled });
+
+/// From the origin of witness `id`: whether the receiver is one of its recipients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Standby {
+    pub id: CommitmentId,
+    /// It is none, so it need not send offers while the sender's frames have `is_origin`.
+    pub is_standby: bool,
+}
+
+impl_field!(Standby { id, is_standby });
 
 /// Asks for chunks. Each index is answered exactly once, by a chunk or a [`Reject`].
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -174,6 +174,8 @@ fn generate_transfer_message() -> impl Strategy<Value = RawMessage> {
         (generate_id(), generate_indexes())
             .prop_map(|(id, indexes)| Message::Reject(Reject { id, indexes })),
         generate_id().prop_map(Message::Withdraw),
+        (generate_id(), any::<bool>())
+            .prop_map(|(id, is_standby)| Message::Standby(Standby { id, is_standby })),
         (generate_progress(), delivery, chunk)
             .prop_map(|(progress, delivery, chunk)| Message::Chunk { progress, delivery, chunk }),
     ]

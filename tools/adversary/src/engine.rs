@@ -125,7 +125,12 @@ impl<S: TamperScheme> FaultyEngine<S> {
                 *chunk = S::corrupt_chunk(chunk.clone());
             }
             (
-                Some(Adversary::Withhold | Adversary::FillSlots | Adversary::FalsifyForecasts),
+                Some(
+                    Adversary::Withhold
+                    | Adversary::DropChunks
+                    | Adversary::FillSlots
+                    | Adversary::FalsifyForecasts,
+                ),
                 Message::Chunk { .. },
             ) => return,
             (

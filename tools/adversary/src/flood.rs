@@ -71,6 +71,7 @@ impl FloodSource {
         match adversary {
             Adversary::CorruptChunks
             | Adversary::Withhold
+            | Adversary::DropChunks
             | Adversary::Trickle { .. }
             | Adversary::FillSlots
             | Adversary::FalsifyForecasts => None,

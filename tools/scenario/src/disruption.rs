@@ -69,6 +69,7 @@ pub enum Fault {
 pub enum Adversary {
     CorruptChunks,
     Withhold,
+    DropChunks,
     Trickle { mbit: f64 },
     ForgeAnnouncements,
     ReplayAnnouncements,
@@ -107,6 +108,7 @@ impl Effect {
             Self::Fault(Fault::DelaySchedule { .. }) => "delay_schedule",
             Self::Adversary(Adversary::CorruptChunks) => "corrupt_chunks",
             Self::Adversary(Adversary::Withhold) => "withhold",
+            Self::Adversary(Adversary::DropChunks) => "drop_chunks",
             Self::Adversary(Adversary::Trickle { .. }) => "trickle",
             Self::Adversary(Adversary::ForgeAnnouncements) => "forge_announcements",
             Self::Adversary(Adversary::ReplayAnnouncements) => "replay_announcements",
@@ -189,6 +191,7 @@ fn resolve_adversary(
     let adversary = match section.kind {
         AdversaryKind::CorruptChunks => Adversary::CorruptChunks,
         AdversaryKind::Withhold => Adversary::Withhold,
+        AdversaryKind::DropChunks => Adversary::DropChunks,
         AdversaryKind::Trickle => {
             Adversary::Trickle { mbit: parameters.take_value("mbit", section.mbit, check_rate)? }
         }

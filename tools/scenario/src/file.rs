@@ -288,6 +288,7 @@ pub struct AdversarySection {
 pub enum AdversaryKind {
     CorruptChunks,
     Withhold,
+    DropChunks,
     Trickle,
     ForgeAnnouncements,
     ReplayAnnouncements,

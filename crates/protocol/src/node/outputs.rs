@@ -185,6 +185,9 @@ impl<S: ChunkScheme> Node<S> {
                     self.actions
                         .push_back(Action::SelectCongestionControl { connection, is_lengthened });
                 }
+                TransferOutput::RecipientsFailed => {
+                    self.topology.report_shortfall(now, Shortfall::Recipients)
+                }
                 TransferOutput::DemandStalled(commitment) => {
                     self.store.demand_commitment(now, (&commitment).into(), BodyState::Stalled)
                 }
