@@ -56,6 +56,8 @@ pub(crate) struct Lookup {
     next_forward_at: Timestamp,
     /// Until then, this node itself needs the witness.
     repeat_until: Timestamp,
+    /// It only lacks the commitment of a header, which an announcement may bring first.
+    awaits_announcement: bool,
     expires_at: Timestamp,
 }
 
@@ -157,9 +159,23 @@ impl Lookups {
             let lookup = self.open.entry(key).or_default();
             lookup.repeat_until = now + LIFETIME_US;
             lookup.expires_at = lookup.expires_at.max(now + LIFETIME_US);
-            lookup.is_for_roster_peer = false;
+            (lookup.is_for_roster_peer, lookup.awaits_announcement) = (false, false);
             lookup.require_search(now);
             lookup.next_round.get_or_insert((now + FIRST_DELAY_US, LOOKUP_HOP_LIMIT));
+        }
+    }
+
+    /// Like [`Self::add_demand`], until [`Self::record_commitment`].
+    pub fn add_commitment_demand(&mut self, now: Timestamp, key: CommitmentKey) {
+        let is_only_demand = self.open.get(&key).is_none_or(|it| it.awaits_announcement);
+        self.add_demand(now, key);
+        self.open.get_mut(&key).into_iter().for_each(|it| it.awaits_announcement = is_only_demand);
+    }
+
+    /// Cancels the further rounds of a lookup that only lacked the commitment of `key`.
+    pub fn record_commitment(&mut self, key: &CommitmentKey) {
+        if let Some(lookup) = self.open.get_mut(key).filter(|it| it.awaits_announcement) {
+            (lookup.awaits_announcement, lookup.repeat_until, lookup.next_round) = (false, 0, None);
         }
     }
 

@@ -42,7 +42,10 @@ impl CommitmentStore {
             }
         };
         if is_needed {
-            self.lookups.add_demand(now, key);
+            match self.table.get_choice(&key) {
+                Some(_) => self.lookups.add_demand(now, key),
+                None => self.lookups.add_commitment_demand(now, key),
+            }
             self.request_pin(now, key);
         }
     }
@@ -252,6 +255,10 @@ impl CommitmentStore {
         self.notify_requesters(key);
         if has_ended && is_final_at_peer && !skips_search && self.is_missing(&key) {
             self.outputs.push_back(Output::CommitmentPruned(key));
+        }
+        // After a loss of data, the replies can still dispute the choice.
+        if self.table.get_choice(&key).is_some() && !self.is_missing(&key) && !self.has_lost_data {
+            self.lookups.record_commitment(&key);
         }
         if let Some((hop_limit, peers)) = self.lookups.start_round(now, &key) {
             if let Some(lookup) = self.lookups.get_lookup_mut(&key) {

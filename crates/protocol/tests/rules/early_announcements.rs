@@ -261,3 +261,24 @@ fn siblings_at_the_rate_of_the_chain_are_fetched_only_near_the_latest_header() {
         assert_eq!(held_count.count(), expected_count, "height is {height}");
     }
 }
+
+#[test]
+fn read_that_precedes_the_announcement_sends_no_lookup_after_it() {
+    let mut network = Network::configure_line(3).start();
+    let request_count = std::rc::Rc::new(std::cell::Cell::new(0));
+    let counter = request_count.clone();
+    network.set_filter(2, move |_, message| {
+        counter.set(counter.get() + u32::from(matches!(message, Message::LookupRequest(_))));
+        true
+    });
+    for (height, delay_ms, expected_count) in [(1, 50, 0), (2, 400, 1)] {
+        let block = Block::new(PRODUCER, height, MIB);
+        network.broadcast_header(&block);
+        network.demand_witness(2, &block);
+        network.advance_time(delay_ms);
+        network.publish_witness(&block);
+        network.advance_time(4000);
+        assert!(network.is_delivered(2, &block));
+        assert_eq!(request_count.take(), expected_count, "delay_ms is {delay_ms}");
+    }
+}
