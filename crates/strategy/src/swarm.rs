@@ -306,7 +306,11 @@ impl Strategy for Swarm {
         let typical_chunk_us = get_chunk_us(self.get_typical_mbit());
         let own_chunk_us =
             get_chunk_us(self.regions.find_uplink_mbit(&self.regions.get_own_identity()));
-        let pushed_count = self.regions.list_candidates(own_region).len() / NODES_PER_REGIONAL_PUSH;
+        // A sentry needs its uplink for its private peers.
+        let pushed_count = match view.links.iter().any(|link| link.role == PeerRole::Private) {
+            true => 0,
+            false => self.regions.list_candidates(own_region).len() / NODES_PER_REGIONAL_PUSH,
+        };
         // On a slow uplink, a later push would arrive after a request to another holder.
         let regional_push_count = (pushed_count / push_count).min(REGIONAL_PUSH_COUNT_MAX)
             * typical_chunk_us as usize

@@ -47,8 +47,8 @@ pub(super) struct Assignment {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
     Working,
-    /// A standby peer that replaced a failed one at this time. None of its chunks has spread yet.
-    Unproven(Timestamp),
+    /// A standby peer that replaced a failed one. None of its chunks has spread yet.
+    Unproven,
     /// It stays a recipient only until another peer can replace it.
     Failed,
 }
@@ -62,10 +62,10 @@ pub(super) struct Recipient {
 }
 
 impl Recipient {
-    /// Returns true if it is a replacement that has sent nothing since its predecessor fell silent.
-    pub fn is_unheard(&self, link: &Link, context: &ScatterContext) -> bool {
-        matches!(self.state, State::Unproven(added_at)
-            if link.get_heard_time() + context.get_margin_us() < added_at)
+    /// Returns true if it is a replacement whose first chunk has yet to spread. It may have failed
+    /// together with its predecessor.
+    pub fn awaits_proof(&self) -> bool {
+        self.state == State::Unproven && !self.assignments.is_empty()
     }
 }
 
@@ -377,7 +377,7 @@ impl Recipients {
                 continue;
             }
             let is_working = self.failure_count == 0 || is_dialed;
-            let state = if is_working { State::Working } else { State::Unproven(now) };
+            let state = if is_working { State::Working } else { State::Unproven };
             let recipient = Recipient { assignments: VecDeque::new(), is_suspended: false, state };
             self.members.insert(peer, recipient);
             count += usize::from(is_target(link));

@@ -73,7 +73,7 @@ impl Turns {
             // A starved peer would push the chunk on late, and delay its own download.
             let is_last = exchange.is_origin()
                 || !link.has_forwarding_credit()
-                || recipient.is_unheard(link, context)
+                || recipient.awaits_proof()
                 || matches!(pass, Pass::Repeats(repeats) if repeats.is_behind(&target));
             let penalty_us = (DELAY_WEIGHT * excess_us.max(0.0)) as u64
                 + distance_us
