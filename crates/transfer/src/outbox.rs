@@ -58,12 +58,14 @@ pub enum Output<S: ChunkScheme> {
 pub(crate) struct Outbox<S: ChunkScheme> {
     pub links: Links,
     pub timing: Timing,
+    /// The size of this node's memory cache, which it takes for its peers' too.
+    pub memory_cache_bytes: u64,
     outputs: VecDeque<Output<S>>,
 }
 
 impl<S: ChunkScheme> Outbox<S> {
-    pub fn new(links: Links, timing: Timing) -> Self {
-        Self { links, timing, outputs: VecDeque::new() }
+    pub fn new(links: Links, timing: Timing, memory_cache_bytes: u64) -> Self {
+        Self { links, timing, memory_cache_bytes, outputs: VecDeque::new() }
     }
 
     pub fn push_output(&mut self, output: Output<S>) {

@@ -72,7 +72,11 @@ impl<S: ChunkScheme> Transfers<S> {
             deferred: DeferredChunks::new(),
             starvation: StarvationDetector::default(),
             uplink: Uplink::new(RecipientHistory::new(random)),
-            outbox: Outbox::new(Links::new(), Timing::new(config.deadline_us, DEFAULT_UPLINK_MBIT)),
+            outbox: Outbox::new(
+                Links::new(),
+                Timing::new(config.deadline_us, DEFAULT_UPLINK_MBIT),
+                memory_cache_bytes,
+            ),
             next_tick_at: None,
             round_end_at: 0,
             maintained_at: 0,

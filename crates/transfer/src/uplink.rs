@@ -14,6 +14,9 @@ use crate::transfer::Transfer;
 /// One chunk in this many goes to catch-up if that waits: before `Live` work, and before `Rare` work.
 const BACKGROUND_PERIOD: u64 = 10;
 const RARE_BACKGROUND_PERIOD: u64 = 50;
+/// Unfinished witnesses take one part in this many of a peer's memory cache, before the next is held
+/// back. The rest is for that witness, and for the complete ones that slower peers still request.
+const BACKLOG_MEMORY_DIVISOR: u64 = 3;
 
 /// Work is done in this order, and within one urgency in the order of the transfers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -255,10 +258,10 @@ fn is_held_back<S: ChunkScheme>(transfers: &[Transfer], outbox: &Outbox<S>) -> b
     };
     let unfinished = || earlier.iter().filter(is_unfinished);
     let unfinished_bytes: u64 = unfinished().map(|it| it.get_commitment().witness_len).sum();
+    let link_bytes = outbox.links.get_uplink_bytes_per_us() * outbox.timing.deadline_us as f64;
+    let bytes_max = (link_bytes as u64 / 2).min(outbox.memory_cache_bytes / BACKLOG_MEMORY_DIVISOR);
     // The end of one witness always overlaps the start of the next, or the links would be idle.
-    unfinished().count() > 1
-        && unfinished_bytes as f64
-            > outbox.links.get_uplink_bytes_per_us() * outbox.timing.deadline_us as f64 / 2.0
+    unfinished().count() > 1 && unfinished_bytes > bytes_max
 }
 
 /// Decides which scatters are held back, and ends each that can gain nothing more. The timer of one that waits its turn does not run.

@@ -176,7 +176,7 @@ fn cancellations_are_split_into_frames_within_the_length_limit() {
         producer: key.get_public_key(),
     };
     let peer = slotmap::SlotMap::<PeerKey, ()>::with_key().insert(());
-    let mut outbox = Outbox::<Blake3Chunks>::new(Links::new(), build_timing());
+    let mut outbox = Outbox::<Blake3Chunks>::new(Links::new(), build_timing(), 0);
     outbox.links.configure_rate(1000);
     outbox.links.add_link(0, peer, key.get_public_key());
     let mut transfer = Transfer {

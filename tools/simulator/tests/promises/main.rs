@@ -4,6 +4,7 @@ mod catch_up;
 mod links;
 mod meshes;
 mod outages;
+mod overload;
 mod regressions;
 mod rosters;
 mod sentries;
