@@ -8,7 +8,7 @@ use witness_wire::ChunkScheme;
 
 use crate::outbox::{Outbox, Output};
 use crate::priority::Class;
-use crate::scheduler::{Download, Scheduler};
+use crate::scheduler::{Download, Scheduler, get_core_wait_us};
 use crate::table::Table;
 use crate::transfer::Transfer;
 
@@ -149,7 +149,7 @@ fn check_stall<S: ChunkScheme>(
         transfer.lifecycle.get_publish_time().is_none() && !transfer.availability.has_offers();
     // A holder of an old witness answers a query at once.
     let timeout_us = match is_sought {
-        false => timing.get_stall_us(),
+        false => timing.get_stall_us() + get_core_wait_us(links),
         true => {
             neighbors().map(|(_, link)| link.get_rtt_us()).max().unwrap_or(0)
                 + 4 * timing.queue_us

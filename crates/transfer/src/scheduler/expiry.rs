@@ -11,6 +11,8 @@ use super::server::RequestClass;
 const PROVING_REPLY_COUNT: usize = 16;
 /// A peer's requests take at most this multiple of the part of the downlink that it has filled.
 const PEER_RATE_MARGIN: f64 = 2.0;
+/// A request and its reply each wait for a core at both ends, perhaps as long as this node's timers.
+const CORE_WAIT_COUNT: u64 = 4;
 
 impl Scheduler {
     /// Returns true if an open request at `peer` has expired.
@@ -48,7 +50,7 @@ impl Scheduler {
     ) -> f64 {
         1.5 * timing.queue_us as f64
             + delay_factor * self.reply_delay_us
-            + links.get_loop_delay_us() as f64
+            + get_core_wait_us(links) as f64
             + link.get_rtt_us() as f64 * 0.25
     }
 
@@ -58,7 +60,9 @@ impl Scheduler {
         if !self.can_hedge {
             timeout_us.max(timing.deadline_us as f64 / 4.0)
         } else {
-            timeout_us.min(timing.deadline_us as f64 * 0.25 + 2.0 * timing.queue_us as f64)
+            timeout_us.min(
+                (timing.deadline_us / 4 + 2 * timing.queue_us + get_core_wait_us(links)) as f64,
+            )
         }
     }
 
@@ -128,9 +132,9 @@ impl Scheduler {
             let sent_at = oldest.sent_at.max(server.served_at);
             server.unserved_period.get_or_insert((sent_at, sent_at)).1 = sent_at;
         }
-        server.is_failing = !links.is_downlink_congested()
-            && links.get_reply_clock()
-                > oldest.sent_at + link.get_rtt_us() + timing.deadline_us / 4;
+        let loss_us = link.get_rtt_us() + timing.deadline_us / 4 + get_core_wait_us(links);
+        server.is_failing =
+            !links.is_downlink_congested() && links.get_reply_clock() > oldest.sent_at + loss_us;
         (server.is_failing && !was_failing).then_some(oldest.id)
     }
 }
@@ -142,4 +146,9 @@ pub(super) fn get_load_max(service_us: f64, links: &Links) -> f64 {
         return f64::INFINITY;
     }
     PEER_RATE_MARGIN * links.get_download_chunk_us() / service_us
+}
+
+/// Returns the part of a reply's delay that the scheduling of a busy host explains.
+pub(crate) fn get_core_wait_us(links: &Links) -> u64 {
+    CORE_WAIT_COUNT * links.get_loop_delay_us()
 }

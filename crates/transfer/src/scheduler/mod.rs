@@ -22,12 +22,13 @@ use witness_link::{Link, Links, REQUEST_RESERVE_COUNT, Timing};
 use witness_primitives::{PeerKey, PeerMap, PeerSet, Timestamp};
 use witness_wire::{ChunkSet, Delivery};
 
+pub(crate) use self::expiry::get_core_wait_us;
 pub(crate) use self::selection::Download;
 use self::server::{OpenRequest, RequestClass, RequestKind, RequestState, Server};
 use crate::deferred::NewChunk;
 use crate::forecast::Source;
 
-/// Duplicates that can be saved up, and how many useful chunks pay for one.
+/// Duplicates that can be saved up or owed, and how many useful chunks pay for one.
 const DUPLICATE_CHUNKS_MAX: f64 = 128.0;
 const USEFUL_CHUNKS_PER_DUPLICATE: f64 = 6.0;
 
@@ -231,7 +232,7 @@ impl Scheduler {
         self.reply_count += 1;
         let change = if is_new { 1.0 / USEFUL_CHUNKS_PER_DUPLICATE } else { -1.0 };
         self.duplicate_balance =
-            (self.duplicate_balance + change).clamp(-1.0, DUPLICATE_CHUNKS_MAX);
+            (self.duplicate_balance + change).clamp(-DUPLICATE_CHUNKS_MAX, DUPLICATE_CHUNKS_MAX);
     }
 
     /// Returns a server whose awaited reply `chunk` would make a duplicate, if it has at most

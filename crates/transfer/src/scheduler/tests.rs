@@ -134,3 +134,28 @@ fn a_background_timer_runs_only_without_live_witnesses() {
         assert_eq!(server.find_oldest_expired().is_some(), is_expired, "{live_ids:?}");
     }
 }
+
+#[test]
+fn every_duplicate_is_repaid_before_the_next_early_repeat() {
+    let mut scheduler = Scheduler::new(ChaCha8Rng::seed_from_u64(1));
+    (0..DUPLICATE_CHUNKS_MAX as u32 + 10).for_each(|_| scheduler.record_chunk(false));
+    for (useful_count, has_budget) in [(59, false), (2, true)] {
+        (0..useful_count).for_each(|_| scheduler.record_chunk(true));
+        assert_eq!(scheduler.has_duplicate_budget(), has_budget);
+    }
+}
+
+#[test]
+fn a_request_does_not_expire_while_waits_for_a_core_explain_its_delay() {
+    for (lateness_us, is_overdue) in [(0, true), (100_000, false)] {
+        let mut fixture = Fixture::new(1);
+        let peer = fixture.peers[0];
+        (0..32).for_each(|_| fixture.links.record_timer_lateness(lateness_us, &fixture.timing));
+        fixture.add_offer(peer, 1);
+        assert_eq!(fixture.run_round(0), [(peer, vec![0])]);
+        let now = fixture.links[peer].get_rtt_us() + 450_000;
+        fixture.set_time(now);
+        fixture.run_round(now);
+        assert_eq!(fixture.scheduler.is_overdue(peer), is_overdue, "lateness_us is {lateness_us}");
+    }
+}
