@@ -6,6 +6,7 @@ use witness_link::{Link, Links, Timing};
 use witness_primitives::{PeerKey, PeerMap, PeerSet, Timestamp};
 use witness_wire::{ChunkSet, ChunkSummary, Progress, iterate_word};
 
+use crate::offer_pacer::{DueOffer, OfferPacer};
 use crate::offer_queue::OfferQueue;
 
 /// More waiting offers of one peer are merged into the latest.
@@ -113,6 +114,7 @@ pub(crate) struct Availability {
     waiting_peers: PeerSet,
     /// The peers whose usable offers included a missing chunk at the latest `release_offers`.
     suppliers: PeerSet,
+    offer_pacer: OfferPacer,
 }
 
 impl Availability {
@@ -134,6 +136,7 @@ impl Availability {
             spread: ChunkSet::default(),
             waiting_peers: PeerSet::default(),
             suppliers: PeerSet::default(),
+            offer_pacer: OfferPacer::default(),
         }
     }
 
@@ -437,6 +440,33 @@ impl Availability {
                 self.offer_queue.await_chunk(peer);
             }
         }
+        due_peers
+    }
+
+    /// Returns those of `due_peers` that get their offers in this round. An offer that cancels a
+    /// request, or that goes to or from an origin, does not wait for a turn.
+    pub fn pace_offers(
+        &mut self,
+        now: Timestamp,
+        mut due_peers: Vec<PeerKey>,
+        links: &Links,
+        timing: &Timing,
+    ) -> Vec<PeerKey> {
+        let is_paced = |peer: &mut PeerKey| {
+            let exchange = &self.exchanges[*peer];
+            links[*peer].is_roster_neighbor()
+                && OfferPacer::is_needed(self.chunk_count - exchange.offered_count, links, timing)
+                && !(exchange.is_offer_pending
+                    || exchange.is_origin
+                    || exchange.advertised_is_origin)
+        };
+        let build_offer = |peer| DueOffer {
+            advertised_at: self.exchanges[peer].advertised_at,
+            peer,
+            is_fallback: links[peer].get_policy().is_fallback,
+        };
+        let offers = due_peers.extract_if(.., is_paced).map(build_offer).collect();
+        due_peers.extend(self.offer_pacer.select_peers(now, offers, timing));
         due_peers
     }
 

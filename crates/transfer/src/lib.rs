@@ -6,7 +6,7 @@
 //! |---|---|
 //! | The origin gives it to one peer | `scatter` |
 //! | That peer pushes it to every region; requests are answered | `send_queue`, in the order of `uplink` |
-//! | Every holder offers it | `availability`, when `offer_queue` says |
+//! | Every holder offers it | `availability`, when `offer_queue` and `offer_pacer` say |
 //! | Every other node requests it | `scheduler`, in the rounds of `download` |
 //! | In a fixed mesh, the request precedes the chunk | `forecast` |
 //! | It is verified and kept | `receive`, `deferred`, `bodies` |
@@ -27,6 +27,7 @@ mod forecast;
 mod lifecycle;
 mod memory;
 mod missed;
+mod offer_pacer;
 mod offer_queue;
 mod outbox;
 mod priority;

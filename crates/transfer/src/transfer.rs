@@ -191,8 +191,9 @@ impl Transfer {
             let peers = self.availability.take_offer_candidates(now);
             let is_origin = |peer| (peer, self.is_origin_for(peer, &outbox.links[peer]));
             let roles: Vec<_> = peers.into_iter().map(is_origin).collect();
-            for peer in self.availability.list_offers_due(now, &outbox.links, &outbox.timing, roles)
-            {
+            let peers =
+                self.availability.list_offers_due(now, &outbox.links, &outbox.timing, roles);
+            for peer in self.availability.pace_offers(now, peers, &outbox.links, &outbox.timing) {
                 // Backpressure: without offers, a private origin prefers its other sentries.
                 let is_deferred = outbox.links[peer].get_policy().service_class
                     == ServiceClass::Preferred

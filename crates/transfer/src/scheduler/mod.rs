@@ -6,6 +6,7 @@
 //! A round is `expiry`, then `selection` for each download. It visits only the peers that have open
 //! requests or offer a missing chunk, and a chunk visits only those that were asked for it.
 
+mod batch;
 mod expiry;
 mod holders;
 mod selection;

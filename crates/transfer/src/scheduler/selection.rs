@@ -9,6 +9,7 @@ use witness_primitives::{PeerKey, Timestamp};
 use witness_wire::ChunkSet;
 
 use super::Scheduler;
+use super::batch::compute_batch_len;
 use super::expiry::get_load_max;
 use super::holders::{Holder, PendingChunks, select_holder};
 use super::server::{OpenRequest, RequestClass, RequestKind};
@@ -189,11 +190,11 @@ impl Scheduler {
     ) -> Vec<(PeerKey, Vec<u32>)> {
         let Download { id, availability, is_live } = *download;
         let missing_count = f64::from(availability.get_missing_count());
-        // A wide window shows that frames wait for a core, so it is refilled with fewer and longer ones.
+        // A wide window shows that frames wait for a core, so it is refilled less often.
         // The last chunks must not wait in long queues, so the factor falls toward the end.
         let window_factor =
             links.get_window_factor().min(missing_count / MISSING_CHUNKS_PER_FACTOR).max(1.0);
-        let batch_len = window_factor as usize;
+        let batch_len = compute_batch_len(availability.get_missing_count(), links);
         let room_min = REFILL_SHARE * (1.0 - 1.0 / window_factor);
         if self.get_room(is_live) <= if is_live { room_min } else { 0.0 } {
             self.has_deferred_requests |= is_live;
