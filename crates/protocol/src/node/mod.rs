@@ -16,7 +16,7 @@ use witness_commitment::{CommitmentId, PublicKey};
 use witness_commitment_store::limits::COMMITMENTS_MAX;
 use witness_commitment_store::{BodyState, CommitmentStore, StoreConfig, WitnessLimits};
 use witness_peers::{Peers, PeersConfig};
-use witness_primitives::{FrameClass, MILLISECOND_US, PeerKey, SECOND_US};
+use witness_primitives::{FrameClass, MILLISECOND_US, PeerKey, PeerSet, SECOND_US};
 use witness_roster_exchange::RosterExchange;
 use witness_transfer::{TransferConfig, Transfers};
 use witness_wire::{
@@ -44,6 +44,8 @@ pub struct Node<S: ChunkScheme> {
     peers: Peers,
     roster_exchange: RosterExchange,
     transfers: Transfers<S>,
+    /// The peers whose budgets restrict them until they refill. Any other's standing follows its frames.
+    restricted_peers: PeerSet,
     topology: Topology,
     chain_feed: ChainFeed,
     /// Why turns of each trusted peer were refused in the current epoch.
@@ -118,6 +120,7 @@ impl<S: ChunkScheme> Node<S> {
                 has_validator,
                 random,
             ),
+            restricted_peers: PeerSet::default(),
             topology,
             chain_feed: ChainFeed::default(),
             trusted_turn_errors: BTreeMap::new(),
@@ -192,6 +195,7 @@ impl<S: ChunkScheme> Node<S> {
             (self.peers.get_credit_bytes(now, peer), self.peers.is_in_good_standing(now, peer));
         let is_strict = self.peers.is_wasted_budget_exhausted(now, peer);
         self.transfers.set_standing(peer, credit_bytes, is_strict, is_good);
+        self.restricted_peers.set_member(peer, is_strict || !is_good);
     }
 
     fn handle_message(&mut self, now: Timestamp, peer: PeerKey, message: Message<S::Raw>) {
@@ -366,7 +370,7 @@ impl<S: ChunkScheme> Node<S> {
             }
             self.charge_forecasts(now);
             self.route_outputs(now);
-            for peer in self.peers.iter_peers().collect::<Vec<_>>() {
+            for peer in Vec::from_iter(self.restricted_peers.iter()) {
                 self.update_standing(now, peer);
             }
             self.transfers.maintain(now, &self.store);

@@ -45,6 +45,8 @@ impl<S: ChunkScheme> Node<S> {
                 PeersOutput::RosterChanged => {
                     self.roster_exchange.handle_roster_change(&mut self.peers);
                     self.apply_rosters(now);
+                    // An observer may have become a member, which gets credit.
+                    self.peers.iter_peers().for_each(|peer| self.restricted_peers.insert(peer));
                 }
                 PeersOutput::Removed(peer) => {
                     self.roster_exchange.remove_peer(peer);
@@ -52,6 +54,7 @@ impl<S: ChunkScheme> Node<S> {
                     self.chain_feed.remove_peer(peer);
                     self.transfers.remove_peer(now, peer);
                     self.topology.remove_peer(peer);
+                    self.restricted_peers.remove(peer);
                 }
             }
             // The next output may free the key of a peer for which frames are queued.

@@ -182,11 +182,14 @@ impl Transfer {
         }
         let peers = self.start_round(now, scheduler, &outbox.links, &outbox.timing);
         let former = self.forecasts.peers.iter().map(|(peer, _)| peer);
-        for peer in former.filter(|peer| !peers.contains(peer)).collect::<Vec<_>>() {
+        for peer in former.filter(|peer| peers.binary_search(peer).is_err()).collect::<Vec<_>>() {
             self.cancel_planned_requests(now, peer, scheduler, outbox);
         }
         if peers.is_empty() {
             self.forecasts.origin = OriginPlan::default();
+            return;
+        }
+        if self.is_complete_at(&peers) {
             return;
         }
         if self.has_unsent_chunks() && self.servable.is_some() {
@@ -229,7 +232,16 @@ impl Transfer {
         }
     }
 
-    /// Returns the peers that exchange forecasts of this witness, and takes their offers.
+    /// Returns true if neither this node nor one of `peers` lacks a chunk or scatters. The witness
+    /// stays live for a deadline after that, with nothing to plan.
+    fn is_complete_at(&self, peers: &[PeerKey]) -> bool {
+        let mut exchanges = peers.iter().filter_map(|peer| self.availability.find_exchange(*peer));
+        self.is_complete()
+            && !self.is_scattering()
+            && exchanges.all(|exchange| exchange.is_complete() && !exchange.is_origin())
+    }
+
+    /// Returns the peers that exchange forecasts of this witness in ascending order, and takes their offers.
     fn start_round(
         &mut self,
         now: Timestamp,
