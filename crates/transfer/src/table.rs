@@ -42,6 +42,8 @@ fn count_keys<K: Ord>(keys: impl Iterator<Item = K>) -> BTreeMap<K, usize> {
 
 pub(crate) struct Table<S: ChunkScheme> {
     transfers: Vec<Transfer>,
+    /// The position of each transfer in `transfers`.
+    positions: BTreeMap<CommitmentId, usize>,
     /// The downloads that had stalled when they were closed.
     abandoned_ids: BTreeSet<CommitmentId>,
     /// The transfers that were closed since `take_search_outcomes`, and may be searched for again.
@@ -57,6 +59,7 @@ impl<S: ChunkScheme> Table<S> {
     pub fn new(bodies: Bodies<S>, stores_unread_bodies: bool) -> Self {
         Self {
             transfers: Vec::new(),
+            positions: BTreeMap::new(),
             abandoned_ids: BTreeSet::new(),
             search_outcomes: Vec::new(),
             bodies,
@@ -78,11 +81,11 @@ impl<S: ChunkScheme> Table<S> {
     }
 
     pub fn find_transfer(&self, id: &CommitmentId) -> Option<&Transfer> {
-        self.transfers.iter().find(|transfer| transfer.id == *id)
+        self.positions.get(id).map(|position| &self.transfers[*position])
     }
 
     pub fn find_transfer_mut(&mut self, id: &CommitmentId) -> Option<&mut Transfer> {
-        self.transfers.iter_mut().find(|transfer| transfer.id == *id)
+        self.positions.get(id).map(|position| &mut self.transfers[*position])
     }
 
     pub fn is_abandoned(&self, id: &CommitmentId) -> bool {
@@ -90,7 +93,15 @@ impl<S: ChunkScheme> Table<S> {
     }
 
     pub fn sort_transfers(&mut self) {
-        self.transfers.sort_by_key(|it| it.lifecycle.get_priority());
+        if !self.transfers.is_sorted_by_key(|it| it.lifecycle.get_priority()) {
+            self.transfers.sort_by_key(|it| it.lifecycle.get_priority());
+            self.update_positions(0);
+        }
+    }
+
+    fn update_positions(&mut self, first_position: usize) {
+        let ids = self.transfers[first_position..].iter().map(|transfer| transfer.id);
+        self.positions.extend(ids.zip(first_position..));
     }
 
     /// Returns true if one more transfer would replace no download that this node needs.
@@ -183,6 +194,7 @@ impl<S: ChunkScheme> Table<S> {
             self.make_room(now, client, outbox)?;
             self.abandoned_ids.remove(&id);
             let chunk_count = announcement.commitment.get_chunk_count();
+            self.positions.insert(id, self.transfers.len());
             self.transfers.push(Transfer {
                 id,
                 announcement,
@@ -206,8 +218,9 @@ impl<S: ChunkScheme> Table<S> {
     }
 
     pub fn close_transfer(&mut self, now: Timestamp, id: &CommitmentId, outbox: &mut Outbox<S>) {
-        if let Some(position) = self.transfers.iter().position(|transfer| transfer.id == *id) {
+        if let Some(position) = self.positions.remove(id) {
             let transfer = self.transfers.remove(position);
+            self.update_positions(position);
             self.abandoned_ids.extend(transfer.lifecycle.is_stalled().then_some(*id));
             if self.abandoned_ids.len() > ABANDONED_DOWNLOADS_MAX {
                 self.abandoned_ids.pop_first();
@@ -255,7 +268,7 @@ impl<S: ChunkScheme> Table<S> {
 
     /// Lets an incomplete download reopen.
     pub fn record_evicted_download(&mut self, id: CommitmentId) {
-        let download = self.transfers.iter().find(|it| it.id == id && !it.is_complete());
+        let download = self.find_transfer(&id).filter(|it| !it.is_complete());
         let Some(transfer) = download else { return };
         let has_source = transfer.is_downloading()
             || transfer.availability.list_exchanges().any(|(_, it)| it.is_complete());
