@@ -14,6 +14,7 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [mesh-push](mesh-push.md) | Dissemination without a roster |
 | [mesh-priorities](mesh-priorities.md) | The order and the rate of replies in a mesh |
 | [overload](overload.md) | Priorities and backpressure above capacity |
+| [incomplete-witnesses](incomplete-witnesses.md) | A search for a missing witness adds no neighbors, and a withdrawal is repeated |
 | [priority-key](priority-key.md) | One key orders the link, the slots and memory |
 | [starved-nodes](starved-nodes.md) | A node that lacks CPU time and lags declines pushes, and its peers offer less |
 | [rounds](rounds.md) | Rounds of the event loop are long only in the middle of a download |

@@ -51,6 +51,8 @@ pub struct PushGroup {
 pub struct LinkPolicy {
     /// The two ends exchange every witness. Otherwise only those that one of them scatters.
     pub is_neighbor: bool,
+    /// The peer is asked for missing witnesses. Unless it is a neighbor, live ones do not use the link.
+    pub is_searched: bool,
     /// The peer dialed on its own initiative. Faulty nodes can be the majority of such peers.
     pub is_unsolicited: bool,
     /// The peer gets a share of the witnesses that this node scatters.
@@ -72,6 +74,13 @@ pub struct LinkPolicy {
     pub service_class: ServiceClass,
     /// The expected part of this node's downlink that the peer fills. It sizes the first windows.
     pub downlink_share: f64,
+}
+
+impl LinkPolicy {
+    /// Returns true if the queries for missing witnesses go to the peer.
+    pub fn is_queried(&self) -> bool {
+        self.is_neighbor || self.is_searched
+    }
 }
 
 #[derive(Debug)]

@@ -19,6 +19,7 @@ const RELEASE_CHARS_MAX: usize = 64;
 /// The settings that the two ends of one connection have exchanged.
 #[derive(Debug, Default)]
 struct Session {
+    is_outbound: bool,
     hello: Hello,
     policy: Option<LinkPolicy>,
     local_use: Option<LinkUse>,
@@ -100,7 +101,7 @@ impl Topology {
 
     pub fn add_peer(&mut self, now: Timestamp, peer: PeerKey, is_outbound: bool) {
         let remote_use = LinkUse { is_neighbor: !is_outbound, ..LinkUse::default() };
-        self.sessions.insert(peer, Session { remote_use, ..Session::default() });
+        self.sessions.insert(peer, Session { is_outbound, remote_use, ..Session::default() });
         self.next_plan_at = self.next_plan_at.min(now + PLAN_DELAY_US);
     }
 
@@ -116,6 +117,9 @@ impl Topology {
         own_extensions: Extensions,
     ) -> Extensions {
         let extensions = hello.extensions.intersect(own_extensions);
+        if self.sessions[peer].policy.is_some_and(|policy| policy.is_searched) {
+            self.next_plan_at = 0;
+        }
         self.sessions[peer].hello =
             Hello { extensions, release: hello.release.chars().take(RELEASE_CHARS_MAX).collect() };
         extensions
@@ -141,6 +145,11 @@ impl Topology {
         if self.strategy.handle_shortfall(now, shortfall) {
             self.next_plan_at = now;
         }
+    }
+
+    pub fn report_recovery(&mut self, now: Timestamp) {
+        self.strategy.handle_recovery();
+        self.next_plan_at = now;
     }
 
     pub fn is_holder(&self, height: u64) -> bool {
@@ -208,15 +217,19 @@ impl Topology {
             if session.policy.replace(policy) != Some(policy) {
                 transfers.set_policy(now, peer, policy);
             }
+            // Without that extension, a peer also closes an inbound connection that it does not use.
+            let has_standby = session.hello.extensions.contains(Extensions::STANDBY);
             let local_use = LinkUse {
                 is_origin: is_origin && policy.is_scatter_target,
-                is_neighbor,
+                is_neighbor: is_neighbor || (policy.is_searched && !has_standby),
                 accepts_forecasts: policy.accepts_forecasts,
             };
             if session.local_use.replace(local_use) != Some(local_use) {
                 changes.push((peer, local_use));
             }
-            if !policy.is_neighbor && !policy.is_scatter_target && !session.remote_use.is_origin {
+            let is_used =
+                policy.is_queried() || policy.is_scatter_target || session.remote_use.is_origin;
+            if !is_used && (session.is_outbound || !has_standby) {
                 peers.release_connection(peer);
             }
         }

@@ -72,6 +72,9 @@ pub trait Strategy: Send {
     /// Returns true if the targets have changed.
     fn handle_shortfall(&mut self, now: Timestamp, shortfall: Shortfall) -> bool;
 
+    /// Notes that a witness has arrived after a shortfall.
+    fn handle_recovery(&mut self) {}
+
     /// Returns what the strategy for the next rosters continues with.
     fn take_recovery_state(&mut self) -> RecoveryState {
         RecoveryState::default()

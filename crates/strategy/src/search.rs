@@ -87,10 +87,22 @@ impl Search {
         }
         self.next_batch_at = now + BATCH_INTERVAL_US;
         let batch = self.select_batch(is_new);
+        self.add_targets(now, &batch);
+    }
+
+    /// Adds `identities`, and drops the least recently used targets beyond `TARGETS_MAX`.
+    pub fn add_targets(&mut self, now: Timestamp, identities: &[PublicKey]) {
         let mut targets = Vec::from_iter(std::mem::take(&mut self.targets));
         targets.sort_by_key(|(_, used_at)| Reverse(*used_at));
-        targets.truncate(TARGETS_MAX - batch.len());
-        self.targets = targets.into_iter().chain(batch.into_iter().map(|it| (it, now))).collect();
+        targets.truncate(TARGETS_MAX.saturating_sub(identities.len()));
+        self.targets = targets.into_iter().chain(identities.iter().map(|it| (*it, now))).collect();
+    }
+
+    /// Removes the peer of `link` and returns true, if it has supplied a chunk as a target.
+    pub fn remove_supplier(&mut self, link: &LinkView) -> bool {
+        let has_supplied = |added_at: &Timestamp| link.supplied_at >= Some(*added_at);
+        self.targets.get(&link.identity).is_some_and(has_supplied)
+            && self.targets.remove(&link.identity).is_some()
     }
 
     fn select_batch(&mut self, is_new: impl Fn(&PublicKey) -> bool) -> Vec<PublicKey> {

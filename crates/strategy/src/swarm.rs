@@ -50,6 +50,8 @@ pub struct Swarm {
     /// Of each admitted roster, by ascending version.
     shares: Vec<Shares>,
     search: Search,
+    /// A stalled download has ended, so the targets of `search` that supplied it become neighbors.
+    has_recovered: bool,
     /// The neighbors that this node dials for good.
     neighbors: BTreeSet<PublicKey>,
     /// When each extra neighbor was added, or was last required.
@@ -87,6 +89,7 @@ impl Swarm {
         let mut swarm = Self {
             shares: rosters.iter_rosters().map(Shares::new).collect(),
             search: Search::new(rosters.iter_rosters().cloned().collect(), *seed),
+            has_recovered: false,
             neighbors: BTreeSet::new(),
             extra_neighbors: BTreeMap::new(),
             required_neighbors: BTreeSet::new(),
@@ -178,7 +181,7 @@ impl Swarm {
             if self.count_usable_neighbors() >= self.neighbors.len().div_ceil(2) {
                 return;
             }
-            if self.add_next_candidate(now, region, |_, _| true) {
+            if self.add_next_candidate(now, region) {
                 self.next_region = region + 1;
             }
         }
@@ -207,10 +210,7 @@ impl Swarm {
         self.neighbors.contains(identity) || self.extra_neighbors.contains_key(identity)
     }
 
-    fn add_extra_neighbor(&mut self, now: Timestamp, identity: PublicKey) -> bool {
-        if self.is_own_neighbor(&identity) || !self.extra_budget.try_charge(now, 1) {
-            return false;
-        }
+    fn add_extra_neighbor(&mut self, now: Timestamp, identity: PublicKey) {
         self.extra_neighbors.insert(identity, now);
         if self.extra_neighbors.len() > EXTRA_NEIGHBORS_MAX {
             let oldest = self
@@ -221,45 +221,49 @@ impl Swarm {
                 .map(|(identity, _)| *identity);
             self.extra_neighbors.retain(|identity, _| Some(*identity) != oldest);
         }
-        true
     }
 
-    /// Adds the next candidate of `region` that `is_suitable`.
-    fn add_next_candidate(
+    /// Returns the next candidate of `region` that `is_suitable`, if `extra_budget` permits a dial.
+    fn take_candidate(
         &mut self,
         now: Timestamp,
         region: usize,
         is_suitable: impl Fn(&Self, &PublicKey) -> bool,
-    ) -> bool {
+    ) -> Option<PublicKey> {
         let candidates = self.regions.list_candidates(region);
         let candidate_count = candidates.len();
         let is_new = |identity: &PublicKey| {
             !self.is_own_neighbor(identity) && !self.replaced_peers.contains_key(identity)
         };
-        let mut untried =
-            candidates.enumerate().cycle().skip(self.cursors[region]).take(candidate_count);
-        let Some((position, identity)) =
-            untried.find(|(_, it)| is_new(it) && is_suitable(self, it))
-        else {
-            return false;
-        };
-        drop(untried);
-        let is_added = self.add_extra_neighbor(now, identity);
-        if is_added {
+        let (position, identity) = (candidates.enumerate().cycle())
+            .skip(self.cursors[region])
+            .take(candidate_count)
+            .find(|(_, it)| is_new(it) && is_suitable(self, it))?;
+        self.extra_budget.try_charge(now, 1).then(|| {
             self.cursors[region] = position + 1;
-        }
-        is_added
+            identity
+        })
     }
 
-    fn add_candidates_everywhere(
+    fn add_next_candidate(&mut self, now: Timestamp, region: usize) -> bool {
+        let candidate = self.take_candidate(now, region, |_, _| true);
+        candidate.inspect(|identity| self.add_extra_neighbor(now, *identity)).is_some()
+    }
+
+    /// Adds one node of each region to the search. They do not become neighbors, because a witness
+    /// that no node has would then give every node more neighbors, and later blocks more offers.
+    fn search_every_region(
         &mut self,
         now: Timestamp,
         is_suitable: impl Fn(&Self, &PublicKey) -> bool,
     ) -> bool {
-        (0..self.regions.count_regions())
-            .filter(|region| self.add_next_candidate(now, *region, &is_suitable))
-            .count()
-            > 0
+        let is_suitable =
+            |swarm: &Self, it: &PublicKey| !swarm.search.is_target(it) && is_suitable(swarm, it);
+        let targets: Vec<_> = (0..self.regions.count_regions())
+            .filter_map(|region| self.take_candidate(now, region, is_suitable))
+            .collect();
+        self.search.add_targets(now, &targets);
+        !targets.is_empty()
     }
 }
 
@@ -271,6 +275,13 @@ impl Strategy for Swarm {
     fn select_targets(&mut self, now: Timestamp, view: View) -> BTreeSet<PublicKey> {
         self.replaced_peers
             .retain(|_, replaced_at| now < *replaced_at + EXTRA_NEIGHBOR_LIFETIME_US);
+        // A producer cannot be every node's neighbor.
+        let has_recovered = std::mem::take(&mut self.has_recovered);
+        for link in view.links.iter().filter(|link| has_recovered && !link.remote_use.is_origin) {
+            if self.search.remove_supplier(link) && !self.is_own_neighbor(&link.identity) {
+                self.add_extra_neighbor(now, link.identity);
+            }
+        }
         self.renew_extra_neighbors(now, view);
         self.replenish_neighbors(now);
         let own_identity = self.regions.get_own_identity();
@@ -327,10 +338,9 @@ impl Strategy for Swarm {
                 || (is_neighbor
                     && inbound_counts[region] <= 2.0 * self.get_dial_count(region) + 2.0);
             let is_near = region == own_region && is_expected;
-            // The search needs queries and replies only, so it changes no route of a live witness.
-            let is_searched = self.search.is_target(&link.identity);
             let policy = LinkPolicy {
-                is_neighbor: is_neighbor || is_searched,
+                is_neighbor,
+                is_searched: self.search.is_target(&link.identity),
                 is_unsolicited: !is_own && !self.sample.contains_node(&link.identity),
                 is_scatter_target: is_expected || self.sample.contains_node(&link.identity),
                 is_extra_target: self.sample.is_extra_node(&link.identity),
@@ -346,7 +356,7 @@ impl Strategy for Swarm {
                 },
                 ..LinkPolicy::default()
             };
-            (policy, is_own || is_searched)
+            (policy, is_own)
         };
         view.links.iter().map(plan_link).collect()
     }
@@ -366,7 +376,7 @@ impl Strategy for Swarm {
                 }
                 let is_required = self.required_neighbors.contains(&identity);
                 (!is_required && self.extra_neighbors.remove(&identity).is_some())
-                    | self.add_next_candidate(now, region, |_, _| true)
+                    | self.add_next_candidate(now, region)
             }
             Shortfall::Witness { producer, height } => {
                 let entries = self
@@ -376,12 +386,12 @@ impl Strategy for Swarm {
                     .iter()
                     .filter(|node| node.producers.contains(&producer));
                 let entries: Vec<_> = entries.map(|node| node.identity).collect();
-                self.add_candidates_everywhere(now, |_, identity| entries.contains(identity))
+                self.search_every_region(now, |_, identity| entries.contains(identity))
                     | self.handle_shortfall(now, Shortfall::Holder { height })
             }
             Shortfall::Holder { height } => {
                 self.search.report_height(now, height);
-                self.add_candidates_everywhere(now, |swarm, it| swarm.has_share(it, height))
+                self.search_every_region(now, |swarm, it| swarm.has_share(it, height))
             }
             Shortfall::Recipients => {
                 let Self { sample, regions, neighbors, extra_neighbors, .. } = self;
@@ -389,8 +399,12 @@ impl Strategy for Swarm {
                     neighbors.contains(it) || extra_neighbors.contains_key(it)
                 })
             }
-            Shortfall::Commitment => self.add_candidates_everywhere(now, |_, _| true),
+            Shortfall::Commitment => self.search_every_region(now, |_, _| true),
         }
+    }
+
+    fn handle_recovery(&mut self) {
+        self.has_recovered = true;
     }
 
     fn take_recovery_state(&mut self) -> RecoveryState {

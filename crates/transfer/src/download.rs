@@ -144,7 +144,7 @@ fn check_stall<S: ChunkScheme>(
     outbox: &mut Outbox<S>,
 ) {
     let Outbox { links, timing, .. } = &*outbox;
-    let neighbors = || links.list_links().filter(|(_, link)| link.get_policy().is_neighbor);
+    let neighbors = || links.list_links().filter(|(_, link)| link.get_policy().is_queried());
     let is_sought =
         transfer.lifecycle.get_publish_time().is_none() && !transfer.availability.has_offers();
     // A holder of an old witness answers a query at once.

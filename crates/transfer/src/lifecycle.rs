@@ -35,6 +35,7 @@ pub(crate) struct Lifecycle {
     completed_at: Option<Timestamp>,
     /// How often the download has been found stalled since its latest chunk.
     stall_count: u32,
+    has_stalled: bool,
 }
 
 /// What decides the class of a transfer, besides its own history.
@@ -67,6 +68,7 @@ impl Lifecycle {
             used_at: now,
             completed_at: None,
             stall_count: 0,
+            has_stalled: false,
         }
     }
 
@@ -113,6 +115,10 @@ impl Lifecycle {
 
     pub fn is_stalled(&self) -> bool {
         self.stall_count > 0
+    }
+
+    pub fn has_stalled(&self) -> bool {
+        self.has_stalled
     }
 
     /// Returns the time since the latest progress of a stalled download, or 0.
@@ -171,6 +177,7 @@ impl Lifecycle {
                 + timing.get_stall_us() * ((1 << doubling_count) - 1)
                 + later_us;
         self.stall_count += u32::from(is_due);
+        self.has_stalled |= is_due;
         is_due
     }
 

@@ -50,6 +50,8 @@ pub enum Output<S: ChunkScheme> {
     RecipientsFailed,
     /// No connected peer supplies the witness.
     DownloadStalled(Commitment),
+    /// A download that had stalled is complete.
+    DownloadRecovered,
     /// Follows `DownloadStalled` for an old witness that a client waits for.
     DemandStalled(Commitment),
 }

@@ -5,7 +5,7 @@
 use witness_commitment_store::{CommitmentStore, Offense};
 use witness_link::ServiceClass;
 use witness_primitives::{FrameClass, PeerKey, Timestamp};
-use witness_wire::{ChunkScheme, Delivery, Progress};
+use witness_wire::{ChunkScheme, Delivery, Message, Progress};
 
 use crate::deferred::{DeferredChunks, NewChunk};
 use crate::outbox::{Outbox, Output};
@@ -59,6 +59,10 @@ pub(crate) fn keep_chunk<S: ChunkScheme>(
         return Ok(FrameClass::Wasted);
     };
     if transfer.availability.find_exchange(peer).is_some_and(|exchange| exchange.is_excluded()) {
+        // An origin that goes on scattering would use up the credit for its next witness.
+        if delivery != Delivery::Reply {
+            outbox.send_message(now, peer, Message::Withdraw(id));
+        }
         return Ok(FrameClass::Wasted);
     }
     transfer.receive_progress(now, peer, &progress, outbox);
@@ -192,6 +196,9 @@ fn insert_chunk<S: ChunkScheme>(
             let peers: Vec<_> =
                 transfer.availability.list_exchanges().map(|(peer, _)| peer).collect();
             peers.into_iter().for_each(|peer| transfer.availability.schedule_offer(peer));
+        }
+        if transfer.lifecycle.has_stalled() {
+            outbox.push_output(Output::DownloadRecovered);
         }
         outbox.push_output(Output::BodyCompleted(commitment));
     }

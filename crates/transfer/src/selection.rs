@@ -244,7 +244,7 @@ impl<S: ChunkScheme> Selection<'_, S> {
     }
 
     fn query_neighbors(&mut self, now: Timestamp, id: CommitmentId) {
-        let links = self.outbox.links.list_links().filter(|(_, it)| it.get_policy().is_neighbor);
+        let links = self.outbox.links.list_links().filter(|(_, it)| it.get_policy().is_queried());
         for peer in links.map(|(peer, _)| peer).collect::<Vec<_>>() {
             let link = self.outbox.links[peer].build_report(now);
             self.outbox.send_message(now, peer, Message::Offer(build_query(link, id)));

@@ -257,6 +257,13 @@ impl Transfer {
         let is_used =
             policy.is_neighbor || self.scatter.as_ref().is_some_and(|it| it.has_recipient(peer));
         let is_spreading = self.lifecycle.get_publish_time().is_some();
+        if !is_used && policy.is_searched {
+            let is_missing = self.lifecycle.is_stalled() || !(is_spreading || self.is_complete());
+            if is_missing && self.availability.add_peer(peer) {
+                self.send_offer(now, peer, true, outbox);
+            }
+            return;
+        }
         if !is_used || (self.is_complete() && !is_spreading) {
             return;
         }

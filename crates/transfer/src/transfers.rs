@@ -125,7 +125,7 @@ impl<S: ChunkScheme> Transfers<S> {
     }
 
     pub fn set_policy(&mut self, now: Timestamp, peer: PeerKey, policy: LinkPolicy) {
-        if policy.is_neighbor && !self.outbox.links[peer].get_policy().is_neighbor {
+        if policy.is_queried() && !self.outbox.links[peer].get_policy().is_queried() {
             self.admission.missed.repeat_all_queries(now);
         }
         self.outbox.links[peer].set_policy(policy);

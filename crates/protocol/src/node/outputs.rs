@@ -172,6 +172,7 @@ impl<S: ChunkScheme> Node<S> {
                 TransferOutput::BodyDemanded(id) => self.store_body(id),
                 TransferOutput::BodyEvicted => self.counters.bodies_evicted += 1,
                 TransferOutput::Starved => self.counters.starvations += 1,
+                TransferOutput::DownloadRecovered => self.topology.report_recovery(now),
                 TransferOutput::DeferredChunkUsed { peer, len } => {
                     self.peers.refund_wasted(now, peer, len);
                     self.peers.record_useful_chunk(now, peer, len);
