@@ -54,6 +54,7 @@ Configured peers cost nothing either, or 16 dead names would delay a healthy one
 
 A silent target is dialed after 2 s, beside its old connection. That silence doubles only if the replacing dial took less
 than a second: then the path worked, and congestion caused the silence. A dial that lost its first SYN shows a real partition.
+[Broken connections](broken-connections.md) has replaced that rule.
 
 ## Budgets
 

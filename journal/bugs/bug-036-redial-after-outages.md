@@ -13,3 +13,5 @@ An outage that ends before the first redial still looks like a queue, and double
 **Cost.** None.
 
 **Test.** `repeated_outages_do_not_delay_the_redial` in `crates/peers/tests/rules/dialing.rs`.
+
+**Since 0.5.0,** the silence never doubles: see [Broken connections](../broken-connections.md).

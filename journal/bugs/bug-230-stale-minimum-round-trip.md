@@ -29,3 +29,5 @@ So `congestion_control = "bbr"` uses CUBIC while the minimum is stale.
 
 **Tests.** `restart_avoids_bbr_while_the_minimum_round_trip_is_stale` and `connection_stops_using_a_stale_minimum_round_trip_within_one_block_interval`, in the same file, check the rule with given samples.
 No test in CI measures the blocks: the simulator's BBR takes a new minimum at each restart, and real ones need root, a link emulator and wall-clock limits.
+
+**Since 0.5.0,** unsent bytes replace the timer of 1 s, and the tests are in `crates/transport/src/bbr.rs`: see [Broken connections](../broken-connections.md#a-longer-path).

@@ -517,10 +517,8 @@ impl Link {
 
     /// Returns the congestion window that the peer's share of the link needs.
     fn get_window_bytes(&self, link_bytes_per_us: f64) -> u64 {
-        // On a busy host, the first frames show a long path, and its padding would add to the load.
-        let growth_us = self.get_rtt_us().saturating_sub(self.lowest_rtt_us);
-        let rtt_us =
-            self.get_rtt_us().min(self.socket_rtt_us.saturating_mul(2).saturating_add(growth_us));
+        // On a busy host, frames show a long path, and its padding would add to the load.
+        let rtt_us = self.get_rtt_us().min(self.socket_rtt_us.saturating_mul(2));
         let path_bytes = rtt_us as f64 * link_bytes_per_us.min(EVENT_LOOP_BYTES_PER_US);
         // Even a small share arrives in whole chunks.
         (path_bytes * self.policy.downlink_share).max(path_bytes.min(2.0 * CHUNK_LEN as f64)) as u64

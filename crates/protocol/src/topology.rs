@@ -13,6 +13,13 @@ use crate::NodeConfig;
 
 /// Changes of connections within this time are planned together.
 const PLAN_DELAY_US: u64 = 2 * MILLISECOND_US;
+/// A timer that is this late shows that the node has waited for a core.
+const LATE_TIMER_US: u64 = 50 * MILLISECOND_US;
+/// For this long after a wait for a core, timeouts may be its result, here or at peers on the same cores.
+const CORE_WAIT_US: u64 = SECOND_US;
+/// A node that always waits for a core still acts on one timeout in this time, which is shorter than
+/// the search's memory of a height.
+const BUSY_SHORTFALL_INTERVAL_US: u64 = 15 * SECOND_US;
 /// Bounds what a peer's `release` adds to listings.
 const RELEASE_CHARS_MAX: usize = 64;
 
@@ -40,6 +47,10 @@ pub(crate) struct Topology {
     pending_neighbors: BTreeSet<PublicKey>,
     /// When the plan must be renewed. A change brings it forward.
     next_plan_at: Timestamp,
+    /// Until when timeouts are explained by this node's wait for a core.
+    busy_until: Timestamp,
+    /// Since when every timeout was ignored for that reason.
+    ignoring_since: Option<Timestamp>,
 }
 
 impl Topology {
@@ -53,6 +64,8 @@ impl Topology {
             has_lost_data,
             pending_neighbors: BTreeSet::new(),
             next_plan_at: 0,
+            busy_until: 0,
+            ignoring_since: None,
         }
     }
 
@@ -152,6 +165,29 @@ impl Topology {
         self.next_plan_at = now;
     }
 
+    /// Notes that the timer for `due_at` has fired.
+    pub fn record_timer(&mut self, now: Timestamp, due_at: Timestamp) {
+        if now >= due_at + LATE_TIMER_US {
+            self.ignoring_since.take_if(|_| now >= self.busy_until);
+            self.busy_until = now + CORE_WAIT_US;
+        }
+    }
+
+    /// Reports a shortfall that only a timeout has shown. While this node waits for a core, further
+    /// connections would cause further timeouts.
+    pub fn report_timeout(&mut self, now: Timestamp, shortfall: Shortfall) {
+        if self.is_timeout_credible(now) {
+            self.report_shortfall(now, shortfall);
+        }
+    }
+
+    fn is_timeout_credible(&mut self, now: Timestamp) -> bool {
+        let is_credible = now >= self.busy_until
+            || now >= *self.ignoring_since.get_or_insert(now) + BUSY_SHORTFALL_INTERVAL_US;
+        self.ignoring_since.take_if(|_| is_credible);
+        is_credible
+    }
+
     pub fn is_holder(&self, height: u64) -> bool {
         self.strategy.is_holder(height)
     }
@@ -199,7 +235,7 @@ impl Topology {
         // An origin chooses its peers by round trips, which are measured in the meantime.
         let is_measuring = is_origin && links.iter().any(|link| link.rtt_us.is_none());
         self.next_plan_at = now + if is_measuring { SECOND_US / 20 } else { SECOND_US };
-        let view = View { links: &links, is_origin };
+        let view = View { links: &links, is_origin, is_busy: now < self.busy_until };
         let targets = self.strategy.select_targets(now, view);
         self.targets.difference(&targets).for_each(|identity| peers.remove_target(identity));
         targets
@@ -234,5 +270,23 @@ impl Topology {
             }
         }
         changes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn node_that_always_waits_for_a_core_acts_on_few_timeouts() {
+        for (lateness_us, expected_count) in [(0, 600), (LATE_TIMER_US, 3)] {
+            let mut topology = Topology::new(false);
+            let is_reported = |step: &u64| {
+                let now = step * SECOND_US / 10;
+                topology.record_timer(now, now - lateness_us);
+                topology.is_timeout_credible(now)
+            };
+            assert_eq!((1..=600).filter(is_reported).count(), expected_count);
+        }
     }
 }

@@ -41,13 +41,17 @@ pub struct View<'a> {
     pub links: &'a [LinkView],
     /// This node expects to scatter witnesses soon.
     pub is_origin: bool,
+    /// This node has waited for a core within the last second.
+    pub is_busy: bool,
 }
 
 /// Something that the present connections do not achieve.
 #[derive(Clone, Copy, Debug)]
 pub enum Shortfall {
-    /// A dial of this node failed, or it let a request become overdue.
+    /// This node let a request become overdue.
     Peer(PublicKey),
+    /// A dial of this node failed.
+    Unreachable(PublicKey),
     /// No peer supplies the witness of this signer at this height.
     Witness { producer: PublicKey, height: u64 },
     /// No peer has the data of this height. Report it again, at most 24 s later, while that lasts:

@@ -36,6 +36,9 @@ const NEIGHBORS_MIN: usize = 3;
 /// Neighbors that are added for failing ones. The oldest that is not required gives way.
 const EXTRA_NEIGHBORS_MAX: usize = 32;
 const EXTRA_NEIGHBOR_LIFETIME_US: u64 = 60 * SECOND_US;
+/// A node that waits for a core keeps the substitute for an unreachable neighbor only for this long
+/// after it was needed. After a mass restart, each node would otherwise have a third more connections.
+const SUBSTITUTE_LIFETIME_US: u64 = 3 * SECOND_US;
 
 /// The connections that make up for a shortfall. They outlast a change of the rosters.
 #[derive(Debug, Default)]
@@ -54,12 +57,12 @@ pub struct Swarm {
     has_recovered: bool,
     /// The neighbors that this node dials for good.
     neighbors: BTreeSet<PublicKey>,
-    /// When each extra neighbor was added, or was last required.
-    extra_neighbors: BTreeMap<PublicKey, Timestamp>,
+    /// When each extra neighbor was added or last required, and whether it replaces an unreachable one.
+    extra_neighbors: BTreeMap<PublicKey, (Timestamp, bool)>,
     /// The connected extra neighbors that substitute for failing `neighbors`. None is dropped.
     required_neighbors: BTreeSet<PublicKey>,
-    /// When each failing peer got its replacement.
-    replaced_peers: BTreeMap<PublicKey, Timestamp>,
+    /// When each failing peer last failed, and whether it was only unreachable.
+    replaced_peers: BTreeMap<PublicKey, (Timestamp, bool)>,
     extra_budget: TokenBucket<{ 2 * EXTRA_NEIGHBORS_MAX as u64 }, 2>,
     /// For each region, how many of its candidates have been tried.
     cursors: Vec<usize>,
@@ -138,7 +141,7 @@ impl Swarm {
     /// Keeps the connections of `state`, which is from the strategy for the preceding rosters.
     pub fn resume_recovery(&mut self, now: Timestamp, state: RecoveryState) {
         self.required_neighbors = &state.required_neighbors - &self.neighbors;
-        self.extra_neighbors.extend(self.required_neighbors.iter().map(|it| (*it, now)));
+        self.renew_required_neighbors(now);
         self.search.resume_search(state.search);
     }
 
@@ -167,10 +170,19 @@ impl Swarm {
         let required = extras.into_iter().zip(working_count..).take_while(is_required);
         // Half of the extra neighbors remain for new attempts.
         self.required_neighbors = required.map(|it| it.0).take(EXTRA_NEIGHBORS_MAX / 2).collect();
-        self.extra_neighbors.retain(|identity, renewed_at| {
-            !is_failing(identity) && now < *renewed_at + EXTRA_NEIGHBOR_LIFETIME_US
+        self.extra_neighbors.retain(|identity, &mut (renewed_at, is_substitute)| {
+            let is_brief = is_substitute && view.is_busy;
+            let lifetime_us =
+                if is_brief { SUBSTITUTE_LIFETIME_US } else { EXTRA_NEIGHBOR_LIFETIME_US };
+            !is_failing(identity) && now < renewed_at + lifetime_us
         });
-        self.extra_neighbors.extend(self.required_neighbors.iter().map(|it| (*it, now)));
+        self.renew_required_neighbors(now);
+    }
+
+    fn renew_required_neighbors(&mut self, now: Timestamp) {
+        for identity in &self.required_neighbors {
+            self.extra_neighbors.entry(*identity).or_default().0 = now;
+        }
     }
 
     /// Tries further nodes of any region while fewer than half as many as `neighbors` are left. A
@@ -181,7 +193,7 @@ impl Swarm {
             if self.count_usable_neighbors() >= self.neighbors.len().div_ceil(2) {
                 return;
             }
-            if self.add_next_candidate(now, region) {
+            if self.add_next_candidate(now, region, true) {
                 self.next_region = region + 1;
             }
         }
@@ -210,14 +222,14 @@ impl Swarm {
         self.neighbors.contains(identity) || self.extra_neighbors.contains_key(identity)
     }
 
-    fn add_extra_neighbor(&mut self, now: Timestamp, identity: PublicKey) {
-        self.extra_neighbors.insert(identity, now);
+    fn add_extra_neighbor(&mut self, now: Timestamp, identity: PublicKey, is_substitute: bool) {
+        self.extra_neighbors.insert(identity, (now, is_substitute));
         if self.extra_neighbors.len() > EXTRA_NEIGHBORS_MAX {
             let oldest = self
                 .extra_neighbors
                 .iter()
                 .filter(|(identity, _)| !self.required_neighbors.contains(identity))
-                .min_by_key(|(_, added_at)| **added_at)
+                .min_by_key(|(_, (added_at, _))| *added_at)
                 .map(|(identity, _)| *identity);
             self.extra_neighbors.retain(|identity, _| Some(*identity) != oldest);
         }
@@ -245,9 +257,11 @@ impl Swarm {
         })
     }
 
-    fn add_next_candidate(&mut self, now: Timestamp, region: usize) -> bool {
+    fn add_next_candidate(&mut self, now: Timestamp, region: usize, is_substitute: bool) -> bool {
         let candidate = self.take_candidate(now, region, |_, _| true);
-        candidate.inspect(|identity| self.add_extra_neighbor(now, *identity)).is_some()
+        candidate
+            .inspect(|identity| self.add_extra_neighbor(now, *identity, is_substitute))
+            .is_some()
     }
 
     /// Adds one node of each region to the search. They do not become neighbors, because a witness
@@ -273,13 +287,18 @@ impl Strategy for Swarm {
     }
 
     fn select_targets(&mut self, now: Timestamp, view: View) -> BTreeSet<PublicKey> {
-        self.replaced_peers
-            .retain(|_, replaced_at| now < *replaced_at + EXTRA_NEIGHBOR_LIFETIME_US);
+        self.replaced_peers.retain(|identity, &mut (failed_at, is_only_unreachable)| {
+            let has_returned = is_only_unreachable
+                && view.is_busy
+                && now >= failed_at + SUBSTITUTE_LIFETIME_US
+                && view.links.iter().any(|link| link.identity == *identity);
+            !has_returned && now < failed_at + EXTRA_NEIGHBOR_LIFETIME_US
+        });
         // A producer cannot be every node's neighbor.
         let has_recovered = std::mem::take(&mut self.has_recovered);
         for link in view.links.iter().filter(|link| has_recovered && !link.remote_use.is_origin) {
             if self.search.remove_supplier(link) && !self.is_own_neighbor(&link.identity) {
-                self.add_extra_neighbor(now, link.identity);
+                self.add_extra_neighbor(now, link.identity, false);
             }
         }
         self.renew_extra_neighbors(now, view);
@@ -363,7 +382,7 @@ impl Strategy for Swarm {
 
     fn handle_shortfall(&mut self, now: Timestamp, shortfall: Shortfall) -> bool {
         match shortfall {
-            Shortfall::Peer(identity) => {
+            Shortfall::Peer(identity) | Shortfall::Unreachable(identity) => {
                 let is_only_sampled = (self.sample.contains_node(&identity)
                     || self.search.is_target(&identity))
                     && !self.is_own_neighbor(&identity);
@@ -371,12 +390,14 @@ impl Strategy for Swarm {
                 else {
                     return false;
                 };
-                if self.replaced_peers.insert(identity, now).is_some() {
+                let is_only_unreachable = matches!(shortfall, Shortfall::Unreachable(_))
+                    && self.replaced_peers.get(&identity).is_none_or(|it| it.1);
+                if self.replaced_peers.insert(identity, (now, is_only_unreachable)).is_some() {
                     return false;
                 }
                 let is_required = self.required_neighbors.contains(&identity);
                 (!is_required && self.extra_neighbors.remove(&identity).is_some())
-                    | self.add_next_candidate(now, region)
+                    | self.add_next_candidate(now, region, is_only_unreachable)
             }
             Shortfall::Witness { producer, height } => {
                 let entries = self

@@ -51,21 +51,22 @@ struct Host {
     now: Timestamp,
     swarm: Swarm,
     links: Vec<LinkView>,
+    is_busy: bool,
 }
 
 impl Host {
     fn new(peers: &Peers) -> Self {
-        Self { now: 0, swarm: build_swarm(peers, 0), links: Vec::new() }
+        Self { now: 0, swarm: build_swarm(peers, 0), links: Vec::new(), is_busy: false }
     }
 
     /// Returns the identities that are connected one second later.
     fn advance_second(&mut self, is_reachable: impl Fn(&PublicKey) -> bool) -> BTreeSet<PublicKey> {
         self.now += SECOND_US;
-        let view = View { links: &self.links, is_origin: false };
+        let view = View { links: &self.links, is_origin: false, is_busy: self.is_busy };
         let (connected, failed): (BTreeSet<_>, _) =
             self.swarm.select_targets(self.now, view).into_iter().partition(is_reachable);
         for identity in failed {
-            self.swarm.handle_shortfall(self.now, Shortfall::Peer(identity));
+            self.swarm.handle_shortfall(self.now, Shortfall::Unreachable(identity));
         }
         let build_link = |identity: &PublicKey| LinkView {
             identity: *identity,
@@ -210,7 +211,7 @@ fn select_origin_targets(
 ) -> BTreeSet<PublicKey> {
     let links: Vec<_> =
         swarm.list_neighbors().into_iter().map(|it| build_link(roster, it)).collect();
-    swarm.select_targets(now, View { links: &links, is_origin: true })
+    swarm.select_targets(now, View { links: &links, is_origin: true, is_busy: false })
 }
 
 #[test]
@@ -245,4 +246,19 @@ fn nodes_of_a_small_region_are_not_dialed_by_a_share_of_the_roster() {
     // One node in 50 stands for the others.
     let inbound_count = (4..10_004).step_by(50).map(count_dials).sum::<usize>() * 50 / 4;
     assert!((32..=256).contains(&inbound_count), "inbound_count is {inbound_count}");
+}
+
+#[test]
+fn busy_node_keeps_substitutes_only_while_neighbors_are_unreachable() {
+    let mut host = Host { is_busy: true, ..Host::new(&build_peers(build_roster(&[200; 2]))) };
+    let neighbors = host.advance_second(|_| true);
+    let restarting: BTreeSet<_> = neighbors.iter().copied().step_by(3).collect();
+    for _ in 0..3 {
+        host.advance_second(|it| !restarting.contains(it));
+        for _ in 0..20 {
+            assert_eq!(host.advance_second(|it| !restarting.contains(it)).len(), neighbors.len());
+        }
+        (0..6).for_each(|_| drop(host.advance_second(|_| true)));
+        assert_eq!(host.advance_second(|_| true), neighbors);
+    }
 }

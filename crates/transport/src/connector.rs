@@ -227,3 +227,46 @@ fn log_handshake_error(address: &str, error: &HandshakeError) {
         debug!(address, %error, "no connection");
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use witness_commitment::SecretKey;
+
+    use super::*;
+
+    /// Knows one peer, and counts how often it is asked. Its clock stands still.
+    struct Host(PublicKey, AtomicUsize);
+
+    impl ConnectorHost for Host {
+        fn get_time(&self) -> Timestamp {
+            0
+        }
+
+        fn list_known_peers(&self) -> BTreeMap<PublicKey, Option<String>> {
+            self.1.fetch_add(1, Ordering::Relaxed);
+            [(self.0, None)].into()
+        }
+
+        async fn add_connection(&self, _: Box<Connection>, _: PublicKey, _: bool) {}
+
+        fn report_failed_dial(&self, _: PublicKey) {}
+    }
+
+    #[tokio::test]
+    async fn computes_hints_only_when_a_shared_allowance_is_exhausted() {
+        let [key, peer_key] = [1, 2].map(|byte| SecretKey::from_bytes([byte; 32]));
+        let endpoint = Endpoint::new(&key, 1, &"test".parse().unwrap(), None).unwrap();
+        let hint = endpoint.hint_key.compute_inbound_hint(&peer_key.get_public_key());
+        let host = Host(peer_key.get_public_key(), AtomicUsize::new(0));
+        let connector = Connector::new(endpoint, host, Handle::current());
+        let source = Source([192, 0, 2, 1].into());
+        let dial = |hint| {
+            (connector.find_allowance(source, hint), connector.host.1.load(Ordering::Relaxed))
+        };
+        (0..63).for_each(|_| assert_eq!(dial(hint), (Some(Allowance::Source(source)), 0)));
+        assert_eq!(dial(hint), (hint.map(Allowance::Peer), 1));
+        (0..64).for_each(|_| assert_eq!(dial(None), (None, 1)));
+    }
+}

@@ -352,6 +352,7 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     fn handle_timeout(&mut self, now: Timestamp) {
+        self.topology.record_timer(now, self.poll_timeout());
         if self.timelines.is_sample_due(now, self.poll_timeout()) {
             self.sample_waits(now);
         }

@@ -40,7 +40,7 @@ impl<S: ChunkScheme> Node<S> {
                     self.actions.push_back(Action::Persist(Record::Rosters(rosters)))
                 }
                 PeersOutput::TargetUnreachable(identity) => {
-                    self.topology.report_shortfall(now, Shortfall::Peer(identity))
+                    self.topology.report_shortfall(now, Shortfall::Unreachable(identity))
                 }
                 PeersOutput::RosterChanged => {
                     self.roster_exchange.handle_roster_change(&mut self.peers);
@@ -133,7 +133,7 @@ impl<S: ChunkScheme> Node<S> {
                     self.topology.report_shortfall(now, Shortfall::Holder { height })
                 }
                 StoreOutput::CommitmentOverdue => {
-                    self.topology.report_shortfall(now, Shortfall::Commitment)
+                    self.topology.report_timeout(now, Shortfall::Commitment)
                 }
             }
         }
@@ -182,7 +182,7 @@ impl<S: ChunkScheme> Node<S> {
                     let identity = self.peers.get_identity(peer);
                     self.counters.requests_expired += 1;
                     self.timelines.record_stall(now, &id, identity);
-                    self.topology.report_shortfall(now, Shortfall::Peer(identity));
+                    self.topology.report_timeout(now, Shortfall::Peer(identity));
                 }
                 TransferOutput::PathChanged { peer, is_lengthened } => {
                     let connection = self.peers.get_connection(peer);
@@ -200,7 +200,7 @@ impl<S: ChunkScheme> Node<S> {
                         producer: commitment.producer,
                         height: commitment.height,
                     };
-                    self.topology.report_shortfall(now, shortfall);
+                    self.topology.report_timeout(now, shortfall);
                 }
             }
         }

@@ -7,6 +7,7 @@ mod meshes;
 mod outages;
 mod overload;
 mod regressions;
+mod restarts;
 mod rosters;
 mod sentries;
 mod stalls;
