@@ -109,7 +109,9 @@ impl NodeTimeline {
             }
             Effect::Fault(Fault::Throttle { mbit }) => self.throttles.push((period, mbit)),
             Effect::Fault(Fault::DelaySchedule { .. }) => self.has_schedule_delay = true,
-            Effect::Fault(Fault::DelayHeaders { .. } | Fault::DelayPaths { .. }) => {}
+            Effect::Fault(
+                Fault::DelayHeaders { .. } | Fault::DelayPaths { .. } | Fault::PoliceUplink { .. },
+            ) => {}
             Effect::Fault(Fault::CrashWipe | Fault::CrashCorrupt | Fault::CrashRollback { .. }) => {
                 self.disk_losses_us.push(period.end);
                 self.outages.push(period);

@@ -52,6 +52,10 @@ pub enum Fault {
     Throttle {
         mbit: f64,
     },
+    /// Drops what the nodes send beyond `mbit`, without a queue.
+    PoliceUplink {
+        mbit: f64,
+    },
     /// Adds `delay_ms` to each direction between the selected nodes and the rest.
     DelayPaths {
         delay_ms: i64,
@@ -103,6 +107,7 @@ impl Effect {
             Self::Fault(Fault::PartitionOutbound) => "partition_outbound",
             Self::Fault(Fault::DiskFull) => "disk_full",
             Self::Fault(Fault::Throttle { .. }) => "throttle",
+            Self::Fault(Fault::PoliceUplink { .. }) => "police_uplink",
             Self::Fault(Fault::DelayPaths { .. }) => "delay_paths",
             Self::Fault(Fault::DelayHeaders { .. }) => "delay_headers",
             Self::Fault(Fault::DelaySchedule { .. }) => "delay_schedule",
@@ -158,6 +163,9 @@ fn resolve_fault((index, section): (usize, &FaultSection)) -> Result<Disruption,
         FaultKind::DiskFull => Fault::DiskFull,
         FaultKind::Throttle => {
             Fault::Throttle { mbit: parameters.take_value("mbit", mbit, check_rate)? }
+        }
+        FaultKind::PoliceUplink => {
+            Fault::PoliceUplink { mbit: parameters.take_value("mbit", mbit, check_rate)? }
         }
         FaultKind::DelayPaths => Fault::DelayPaths {
             delay_ms: parameters.take_value("delay_ms", delay_ms, check_duration)?,

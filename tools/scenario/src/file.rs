@@ -267,6 +267,7 @@ pub enum FaultKind {
     PartitionOutbound,
     DiskFull,
     Throttle,
+    PoliceUplink,
     DelayPaths,
     DelayHeaders,
     DelaySchedule,

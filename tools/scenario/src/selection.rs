@@ -85,6 +85,10 @@ impl Plan {
 
     /// Returns the producers whose block interval overlaps the disruption or the recovery from it.
     fn list_producers_during(&self, disruption: &Disruption) -> BTreeSet<usize> {
+        // A policer leaves its node healthy.
+        if matches!(disruption.effect, Effect::Fault(Fault::PoliceUplink { .. })) {
+            return BTreeSet::new();
+        }
         let schedule_delay_ms = match disruption.effect {
             Effect::Fault(Fault::DelaySchedule { delay_ms }) => {
                 delay_ms.max(self.scenario.chain.schedule_lead_ms)

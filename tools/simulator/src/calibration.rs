@@ -16,6 +16,8 @@ pub const PATH_DELAY_MIN: Nanos = 100 * MICROSECOND;
 pub const UPLINK_QUEUE_DELAY: Nanos = 2 * MILLISECOND;
 /// The same on a host with steal time. The hypervisor transmits it during a pause.
 pub const VIRTUAL_UPLINK_QUEUE_DELAY: Nanos = 25 * MILLISECOND;
+/// A policer's bucket holds the tokens of this time: 512 KiB at 500 Mbit/s.
+pub const POLICER_BURST_DURATION: Nanos = 8 * MILLISECOND;
 /// The FIFO buffer in front of a downlink. A burst that finds it full is dropped and retransmitted.
 pub const DOWNLINK_QUEUE_DELAY: Nanos = 50 * MILLISECOND;
 /// The most that one burst carries: a 64 KiB chunk with its Merkle path and frame header.

@@ -210,6 +210,7 @@ impl Run {
                     None | Some(Effect::Fault(
                         Fault::DelayHeaders { .. }
                             | Fault::DelayPaths { .. }
+                            | Fault::PoliceUplink { .. }
                             | Fault::Throttle { .. }
                     ))
                 );
@@ -235,6 +236,7 @@ impl Run {
                     Fault::DelayPaths { delay_ms } => {
                         attachment.extra_delay = delay_ms.unsigned_abs() * MILLISECOND;
                     }
+                    Fault::PoliceUplink { mbit } => attachment.policed_mbit = Some(mbit),
                     Fault::Throttle { mbit } => {
                         *attachment = self.setup.build_attachment(node, Some(mbit))
                     }

@@ -101,6 +101,7 @@ impl Host {
             | Fault::Partition
             | Fault::PartitionOutbound
             | Fault::Throttle { .. }
+            | Fault::PoliceUplink { .. }
             | Fault::DelayPaths { .. }
             | Fault::DelayHeaders { .. }
             | Fault::DelaySchedule { .. } => {}

@@ -121,7 +121,7 @@ impl<M> Connection<M> {
                 sent_at: 0,
                 window_end: self.receiver.advertise_window(),
                 is_window_reduced: false,
-                has_loss: false,
+                lost_len: 0,
             };
             send_packet(remote.node, 0, NetworkEvent::Ack(ack), context);
         }

@@ -92,7 +92,9 @@ impl<M> Stack<M> {
         } else if segment.was_dropped {
             received_at = received_at.max(segment.last_bit_at + rtt);
         }
-        receiver.has_unreported_loss |= loss.is_some() || segment.was_dropped;
+        let drop_count = segment.policed_count + u32::from(segment.was_dropped);
+        receiver.unreported_lost_len +=
+            segment.len.max(1) * drop_count + loss.as_ref().map_or(0, |_| MSS_BYTES);
 
         receiver.push(received_at + cost, segment.end_offset, segment.payload);
         if loss.is_some_and(|loss| loss.is_tail) {
@@ -107,7 +109,7 @@ impl<M> Stack<M> {
                 sent_at: segment.sent_at,
                 window_end: receiver.advertise_window(),
                 is_window_reduced: receiver.is_buffer_reduced,
-                has_loss: std::mem::take(&mut receiver.has_unreported_loss),
+                lost_len: std::mem::take(&mut receiver.unreported_lost_len),
             };
             let arrival = processed_at + paths.get_path(node, peer).delay;
             send_packet(peer, arrival, NetworkEvent::Ack(ack), context);

@@ -16,6 +16,7 @@ mod link;
 mod outbound;
 mod packet;
 mod paths;
+mod policer;
 mod queue;
 mod receiver;
 mod rounds;

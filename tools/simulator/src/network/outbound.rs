@@ -199,6 +199,11 @@ impl<M> Stack<M> {
         let kernel_start = self.cpu.run_task(now, Thread::Egress, cost).saturating_sub(duration);
         let start = self.uplink.reserve_time(now.max(burst.written_at).max(kernel_start), duration);
 
+        let rtt = context.paths.get_base_rtt(node, remote.node);
+        let policed_count = (context.paths.attachments[node].policed_mbit)
+            .map_or(0, |mbit| self.policer.count_drops(start, get_wire_len(len), mbit, rtt));
+        let start = start + u64::from(policed_count) * rtt;
+
         let path = context.paths.get_path(node, remote.node);
         let jitter = if path.jitter > 0 { self.rng.random_range(0..=path.jitter) } else { 0 };
         let arrival = (start + path.delay + jitter).max(connection.last_arrival_at + 1);
@@ -212,6 +217,7 @@ impl<M> Stack<M> {
             last_bit_at: arrival + duration.max(burst.pacing_duration),
             requests_ack: burst.requests_ack,
             was_dropped: false,
+            policed_count,
             payload: burst.payload,
         };
         context.send_event(remote.node, arrival, NetworkEvent::Segment(segment));

@@ -37,6 +37,8 @@ pub struct Segment<M> {
     pub last_bit_at: Nanos,
     pub requests_ack: bool,
     pub was_dropped: bool,
+    /// How often the sender's policer dropped the burst before it passed.
+    pub policed_count: u32,
     pub payload: Option<Payload<M>>,
 }
 
@@ -48,7 +50,8 @@ pub struct Ack {
     pub window_end: u64,
     /// The receive buffer was reduced, so `window_end` may be lower than an earlier one.
     pub is_window_reduced: bool,
-    pub has_loss: bool,
+    /// The bytes that had to be sent again.
+    pub lost_len: u32,
 }
 
 pub enum NetworkEvent<M> {

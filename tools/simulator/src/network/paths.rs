@@ -23,6 +23,8 @@ pub struct Attachment {
     pub partition: Option<Partition>,
     /// Added to both directions of each path to a node without it.
     pub extra_delay: Nanos,
+    /// A policer behind the uplink drops what exceeds this rate.
+    pub policed_mbit: Option<f64>,
     /// The node is behind sentries.
     pub is_private: bool,
 }
@@ -43,6 +45,7 @@ impl Attachment {
             downlink_nanos_per_byte: to_nanos_per_byte(downlink_mbit),
             partition: None,
             extra_delay: 0,
+            policed_mbit: None,
             is_private: false,
         }
     }

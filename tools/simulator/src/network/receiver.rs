@@ -26,8 +26,8 @@ pub struct Receiver<M> {
     buffer_bytes: u64,
     /// The last burst lost a packet, and no later packet has revealed that to the sender.
     has_tail_loss: bool,
-    /// A loss that no acknowledgment has reported yet.
-    pub has_unreported_loss: bool,
+    /// The lost bytes that no acknowledgment has reported yet.
+    pub unreported_lost_len: u32,
     /// The time of the latest delivery timer.
     delivery_at: Nanos,
     pub is_paused: bool,
@@ -47,7 +47,7 @@ impl<M> Receiver<M> {
             advertised_window_end: buffer_bytes,
             buffer_bytes,
             has_tail_loss: false,
-            has_unreported_loss: false,
+            unreported_lost_len: 0,
             delivery_at: NEVER,
             is_paused: false,
             is_readable: false,

@@ -209,7 +209,7 @@ impl<M> Sender<M> {
                 byte_count: ack.offset - self.acknowledged_offset,
                 sent_at: ack.sent_at,
                 base_rtt: self.base_rtt,
-                has_loss: ack.has_loss,
+                has_loss: ack.lost_len > 0,
             };
             self.acknowledged_offset = ack.offset;
             self.controller.handle_acknowledgment(now, &acknowledgment);

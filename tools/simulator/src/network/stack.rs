@@ -11,6 +11,7 @@ use super::congestion::TcpSettings;
 use super::connection::ConnectionTable;
 use super::link::Link;
 use super::packet::{Endpoint, NetworkEvent, Payload, SocketId, send_packet};
+use super::policer::Policer;
 use super::rounds::EventLoop;
 use crate::calibration::{
     DOWNLINK_QUEUE_DELAY, HANDSHAKE_CPU, HANDSHAKE_MESSAGE_BYTES, HANDSHAKE_TIMEOUT, SYN_INTERVAL,
@@ -47,6 +48,7 @@ pub struct Stack<M> {
     pub(super) is_suspended: bool,
     pub(super) connections: ConnectionTable<M>,
     pub(super) uplink: Link,
+    pub(super) policer: Policer,
     pub(super) downlink: Link,
     pub(super) notifications: VecDeque<Notification<M>>,
     /// The connections that the next round reads.
@@ -68,6 +70,7 @@ impl<M> Stack<M> {
             is_suspended: false,
             connections: ConnectionTable::new(),
             uplink: Link::new(uplink_queue_delay),
+            policer: Policer::default(),
             downlink: Link::new(DOWNLINK_QUEUE_DELAY),
             notifications: VecDeque::new(),
             readable: VecDeque::new(),

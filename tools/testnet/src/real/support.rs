@@ -61,7 +61,9 @@ fn list_unsupported_keys(plan: &Plan, backend: Backend, has_external_links: bool
         let key = format!("{} ({})", disruption.key, disruption.effect.get_name());
         let needs_simulator = matches!(
             disruption.effect,
-            Effect::Fault(Fault::PauseClock | Fault::DelayPaths { .. })
+            Effect::Fault(
+                Fault::PauseClock | Fault::DelayPaths { .. } | Fault::PoliceUplink { .. }
+            )
         );
         reject_if(needs_simulator || (is_link_fault && !applies_caps_and_loss), &key);
     }
