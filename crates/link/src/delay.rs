@@ -1,14 +1,58 @@
 //! The round trip and the queueing delays of one connection, from the timestamps in its frames.
+//!
+//! The lowest delay of each direction is the path's own. A longer path must raise it at once, or every
+//! request would look late. A queue treats the two directions differently, and a chunk differently
+//! from a small frame. So a floor under the delays that two of those have in common is the path's.
 
-use witness_primitives::{SECOND_US, Timestamp};
+use witness_primitives::{MILLISECOND_US, SECOND_US, Timestamp};
 use witness_wire::LinkReport;
-
-use crate::INBOUND;
 
 /// The minimum covers one to two periods of this length, so it follows clock drift.
 const WINDOW_US: u64 = 10 * SECOND_US;
 /// Bounds what a peer's false reports can do to timeouts.
 const RTT_US_MAX: i32 = 2_000_000;
+
+/// A smaller step leaves the minimum within 20 s, and misleads no rule meanwhile.
+const STEP_US_MIN: u64 = 20 * MILLISECOND_US;
+/// How long a floor must last if both directions have it, if both kinds of inbound frame have it,
+/// and if only the outbound direction has it. Requests do wait that long, whatever the cause.
+const SYMMETRIC_FLOOR_US: u64 = 60 * MILLISECOND_US;
+const INBOUND_FLOOR_US: u64 = 200 * MILLISECOND_US;
+const OUTBOUND_FLOOR_US: u64 = 400 * MILLISECOND_US;
+/// A downlink on which a chunk takes less delays it no more than a small frame, within the tolerance.
+const MEASURABLE_CHUNK_US: f64 = 5000.0;
+
+/// The lowest of consecutive queueing delays of at least `STEP_US_MIN`.
+#[derive(Clone, Copy, Debug)]
+struct DelayFloor {
+    started_at: Timestamp,
+    delay_us: u64,
+    match_count: u32,
+}
+
+impl DelayFloor {
+    fn add_sample(floor: &mut Option<Self>, now: Timestamp, delay_us: u64) {
+        let it = floor.get_or_insert(Self { started_at: now, delay_us, match_count: 0 });
+        if it.matches(delay_us) {
+            it.match_count += 1;
+        } else if delay_us < it.delay_us {
+            it.match_count = 1;
+        }
+        it.delay_us = it.delay_us.min(delay_us);
+        floor.take_if(|_| delay_us < STEP_US_MIN);
+    }
+
+    fn matches(&self, delay_us: u64) -> bool {
+        self.delay_us.abs_diff(delay_us) < MILLISECOND_US + self.delay_us / 50
+    }
+
+    /// Returns true if both floors have recurred at the same delay, and are `duration_us` old.
+    fn is_common(floors: [Option<Self>; 2], now: Timestamp, duration_us: u64) -> bool {
+        let is_stable = |it: &Self| it.match_count >= 2 && now >= it.started_at + duration_us;
+        let [first, second] = floors.map(|floor| floor.filter(is_stable));
+        first.zip(second).is_some_and(|(first, second)| first.matches(second.delay_us))
+    }
+}
 
 /// The lowest recent one-way delay. Delays include the clock offset, and wrap at 2^32.
 #[derive(Clone, Copy, Debug)]
@@ -73,10 +117,18 @@ pub(crate) struct DelayMeter {
     inbound: Option<BaseDelay>,
     outbound: Option<BaseDelay>,
     unreported_delay_us: Option<u32>,
+    /// Of inbound small frames, of inbound chunks, and of outbound frames.
+    floors: [Option<DelayFloor>; 3],
 }
 
 impl DelayMeter {
-    pub fn observe_report(&mut self, now: Timestamp, report: &LinkReport) -> QueueDelays {
+    /// If `report` came with a full chunk, `chunk_us` is the time that one takes in the downlink.
+    pub fn observe_report(
+        &mut self,
+        now: Timestamp,
+        report: &LinkReport,
+        chunk_us: Option<f64>,
+    ) -> QueueDelays {
         let delay_us = (now as u32).wrapping_sub(report.sent_at_us);
         self.unreported_delay_us = Some(delay_us);
         let Self { inbound, outbound, .. } = self;
@@ -85,19 +137,45 @@ impl DelayMeter {
             BaseDelay::add_sample(outbound, inbound, now, outbound_us);
         }
         BaseDelay::add_sample(inbound, outbound, now, delay_us);
-        QueueDelays {
+        let delays = QueueDelays {
             inbound_us: self.get_wait_us(now, report.sent_at_us),
             outbound_us: self
                 .outbound
                 .zip(report.delay_us)
                 .map(|(base, it)| base.get_excess_us(it)),
-        }
+        };
+        self.follow_longer_path(now, delays, chunk_us);
+        delays
     }
 
-    /// Counts `step_us` more as the path's own delay in `direction`. A lower sample undoes that.
-    pub fn raise_base_delay(&mut self, direction: usize, step_us: u64) {
-        let base = if direction == INBOUND { &mut self.inbound } else { &mut self.outbound };
-        base.iter_mut().for_each(|base| base.raise_minimum(step_us as u32));
+    /// Adds a floor to the base delay once it cannot be a queue. A lower sample undoes that.
+    fn follow_longer_path(&mut self, now: Timestamp, delays: QueueDelays, chunk_us: Option<f64>) {
+        let (Some(inbound), Some(outbound)) = (&mut self.inbound, &mut self.outbound) else {
+            return;
+        };
+        let [small, chunk, reverse] = &mut self.floors;
+        DelayFloor::add_sample(
+            if chunk_us.is_some() { chunk } else { small },
+            now,
+            delays.inbound_us,
+        );
+        delays.outbound_us.into_iter().for_each(|it| DelayFloor::add_sample(reverse, now, it));
+        if delays.inbound_us < STEP_US_MIN {
+            (*small, *chunk) = (None, None);
+        }
+        let lowest = small.iter().chain(&*chunk).min_by_key(|it| it.delay_us).copied();
+        let is_symmetric = DelayFloor::is_common([lowest, *reverse], now, SYMMETRIC_FLOOR_US);
+        let is_size_independent = chunk_us > Some(MEASURABLE_CHUNK_US)
+            && DelayFloor::is_common([*small, *chunk], now, INBOUND_FLOOR_US);
+        if let Some(floor) = lowest.filter(|_| is_symmetric || is_size_independent) {
+            inbound.raise_minimum(floor.delay_us as u32);
+            (*small, *chunk) = (None, None);
+        }
+        let is_lasting =
+            |it: &DelayFloor| it.match_count >= 3 && now >= it.started_at + OUTBOUND_FLOOR_US;
+        if let Some(floor) = reverse.take_if(|it| is_symmetric || is_lasting(it)) {
+            outbound.raise_minimum(floor.delay_us as u32);
+        }
     }
 
     /// Returns how long a frame with `sent_at_us` has waited.
@@ -123,6 +201,56 @@ impl DelayMeter {
 mod tests {
     use super::*;
 
+    const ONE_WAY_US: i64 = 5000;
+
+    /// Receives a frame every 20 ms. Each has an inbound and an outbound delay beyond `ONE_WAY_US`,
+    /// and `true` if it is a chunk that takes 10 ms in the downlink. Returns the round trip in ms.
+    fn measure_rtt_ms(frames: impl IntoIterator<Item = (i64, i64, bool)>) -> u64 {
+        let mut meter = DelayMeter::default();
+        for (index, (inbound_ms, outbound_ms, is_chunk)) in
+            (50..).zip([(0, 0, false)].into_iter().chain(frames))
+        {
+            let report = LinkReport {
+                sent_at_us: (index * 20_000 - ONE_WAY_US - inbound_ms * 1000) as u32,
+                delay_us: Some((ONE_WAY_US + outbound_ms * 1000) as u32),
+                push_limit: 0,
+            };
+            meter.observe_report(index as u64 * 20_000, &report, is_chunk.then_some(10_000.0));
+        }
+        meter.get_rtt_us().unwrap() / 1000
+    }
+
+    #[test]
+    fn round_trip_follows_a_longer_path_in_either_direction() {
+        assert_eq!(measure_rtt_ms([(45, 45, false); 4]), 100);
+        assert_eq!(measure_rtt_ms((0..13).map(|index| (45, 0, index % 2 == 0))), 55);
+        assert_eq!(measure_rtt_ms([(0, 45, false); 21]), 55);
+    }
+
+    #[test]
+    fn round_trip_follows_a_path_that_is_short_again() {
+        assert_eq!(measure_rtt_ms([(45, 45, false); 4].into_iter().chain([(0, 0, false)])), 10);
+    }
+
+    #[test]
+    fn queue_is_no_longer_path() {
+        // A full buffer, in which chunks take longer than small frames.
+        let full_frames = (0..100).map(|index| (50 + index % 2 * 10, 0, index % 2 == 1));
+        assert_eq!(measure_rtt_ms(full_frames), 10);
+        // Queues that grow and drain in both directions.
+        let delays_ms = [40, 70, 95, 115, 130, 140, 130, 115, 95, 70, 30, 10];
+        assert_eq!(measure_rtt_ms(delays_ms.map(|it| (it, it, false))), 10);
+    }
+
+    #[test]
+    fn clock_step_does_not_change_the_round_trip() {
+        for step_ms in [300, -300] {
+            // The first outbound sample was measured before the step.
+            let frames = [(-step_ms, 0, false), (-step_ms, step_ms, false)];
+            assert_eq!(measure_rtt_ms(frames), 10);
+        }
+    }
+
     #[test]
     fn measures_round_trip_and_queues_across_a_clock_offset_that_wraps() {
         let offset_us = u32::MAX - 5_000;
@@ -132,8 +260,8 @@ mod tests {
             push_limit: 0,
         };
         let mut meter = DelayMeter::default();
-        meter.observe_report(10_000, &build_report(0, 30_000));
-        let delays = meter.observe_report(37_000, &build_report(20_000, 34_000));
+        meter.observe_report(10_000, &build_report(0, 30_000), None);
+        let delays = meter.observe_report(37_000, &build_report(20_000, 34_000), None);
 
         assert_eq!((delays.inbound_us, delays.outbound_us), (7_000, Some(4_000)));
         assert_eq!(meter.get_rtt_us(), Some(40_000));

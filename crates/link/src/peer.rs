@@ -4,10 +4,11 @@ use witness_commitment::{CHUNK_LEN, PublicKey};
 use witness_primitives::{MILLISECOND_US, Timestamp, TokenBucket};
 use witness_wire::{Extensions, LinkReport};
 
+use crate::controller::Tally;
 use crate::delay::DelayMeter;
+use crate::downlink::Downlink;
 use crate::padding::{INITIAL_WINDOW_BYTES, Padding};
-use crate::plateau::{DelayPlateau, DelaySample, Load};
-use crate::timing::Timing;
+use crate::uplink::DeliveryMeter;
 use crate::{INBOUND, OUTBOUND};
 
 /// The round trip that is assumed until one is measured.
@@ -97,17 +98,13 @@ pub struct Link {
     is_path_lengthened: bool,
     /// The kernel's lowest round trip, which unlike `delay` includes no wait for a core.
     socket_rtt_us: u64,
-    /// The lowest inbound and outbound queueing delay of the current period.
-    queue_delays_us: [Option<u64>; 2],
+    /// The lowest inbound queueing delay of the current period.
+    lowest_delay_us: Option<u64>,
     /// The latest inbound and outbound queueing delay.
     latest_delays_us: [u64; 2],
-    /// The lowest inbound queueing delay of a full chunk in the current period.
-    chunk_delay_us: Option<u64>,
-    plateaus: [DelayPlateau; 2],
-    /// Until when a step in each direction counts toward a majority. Links detect it at different times.
-    step_expiry_times: [Timestamp; 2],
-    /// The latest inbound and outbound vote, of any period.
-    latest_votes: [Option<bool>; 2],
+    /// The latest inbound vote, of any period.
+    was_queued: bool,
+    pub(crate) delivery: DeliveryMeter,
     reported_at: Timestamp,
     /// When the peer's latest report would have arrived without any queue.
     heard_at: Timestamp,
@@ -115,8 +112,7 @@ pub struct Link {
     allows_padding: bool,
     /// When the connection opened.
     opened_at: Timestamp,
-    /// The bytes received and sent. TCP's slow start keeps each window below that.
-    carried_bytes: [u64; 2],
+    received_bytes: u64,
     /// The chunks that the peer may still waste within its budget.
     allowance_count: u32,
     /// The peer has exhausted its budget, so no kind of request may exceed `allowance_count`.
@@ -150,18 +146,16 @@ impl Link {
             lowest_rtt_us: u64::MAX,
             is_path_lengthened: false,
             socket_rtt_us: u64::MAX,
-            queue_delays_us: [None; 2],
+            lowest_delay_us: None,
             latest_delays_us: [0; 2],
-            chunk_delay_us: None,
-            step_expiry_times: [0; 2],
-            plateaus: Default::default(),
-            latest_votes: [None; 2],
+            was_queued: false,
+            delivery: DeliveryMeter::default(),
             reported_at: 0,
             heard_at: 0,
             padding: Padding::default(),
             allows_padding: false,
             opened_at: now,
-            carried_bytes: [0; 2],
+            received_bytes: 0,
             allowance_count: 0,
             is_allowance_strict: false,
             sent_push_count: 0,
@@ -196,7 +190,7 @@ impl Link {
         self.allows_padding = true;
     }
 
-    pub fn set_socket_rtt(&mut self, rtt_us: u64) {
+    pub(crate) fn set_socket_rtt(&mut self, rtt_us: u64) {
         self.socket_rtt_us = rtt_us;
     }
 
@@ -320,12 +314,15 @@ impl Link {
         LinkReport { sent_at_us: now as u32, delay_us, push_limit }
     }
 
-    pub fn receive_report(&mut self, now: Timestamp, report: &LinkReport) {
-        let delays = self.delay.observe_report(now, report);
-        let samples = [Some(delays.inbound_us), delays.outbound_us];
-        for (lowest_us, sample_us) in self.queue_delays_us.iter_mut().zip(samples) {
-            *lowest_us = lowest_us.iter().copied().chain(sample_us).min();
-        }
+    pub(crate) fn receive_report(
+        &mut self,
+        now: Timestamp,
+        report: &LinkReport,
+        chunk_us: Option<f64>,
+    ) {
+        let delays = self.delay.observe_report(now, report, chunk_us);
+        self.lowest_delay_us =
+            Some(self.lowest_delay_us.unwrap_or(u64::MAX).min(delays.inbound_us));
         self.latest_delays_us =
             [delays.inbound_us, delays.outbound_us.unwrap_or(self.latest_delays_us[OUTBOUND])];
         self.heard_at = self.heard_at.max(now.saturating_sub(delays.inbound_us));
@@ -339,109 +336,44 @@ impl Link {
         }
     }
 
-    /// Returns for the inbound and the outbound direction whether it had a standing queue. A direction
-    /// in slow start has a queue of its own, and no vote.
-    pub(crate) fn take_queue_votes(
+    /// Returns the longest queueing delay in `direction` that a link with a queue of `queue_us_max`
+    /// explains. A frame also waits for the congestion window: in slow start, for any time.
+    pub(crate) fn get_delay_us_max(
+        &self,
+        direction: usize,
+        queue_us_max: u64,
+        downlink: &Downlink,
+    ) -> u64 {
+        let window_bytes = self.get_window_bytes(downlink.controller.get_configured_bytes_per_us());
+        match self.get_window_bytes_max(direction) < window_bytes {
+            true => u64::MAX,
+            false => queue_us_max + self.get_rtt_us() / 2,
+        }
+    }
+
+    /// Votes on whether even the fastest inbound frame of the period has waited in a queue. The peer
+    /// abstains if its congestion window can explain the wait.
+    pub(crate) fn cast_inbound_vote(
         &mut self,
         queue_us_max: u64,
-        link_bytes_per_us: f64,
-        is_downlink_overestimated: bool,
-    ) -> [Option<bool>; 2] {
-        // Up to one round trip is spent in the connection's own congestion window.
-        let threshold_us = queue_us_max + self.get_rtt_us() / 2;
-        let window_bytes = self.get_window_bytes(link_bytes_per_us);
-        let delays_us = std::mem::take(&mut self.queue_delays_us);
-        [INBOUND, OUTBOUND].map(|direction| {
-            let delay_us = delays_us[direction]
-                .filter(|_| self.carried_bytes[direction] + INITIAL_WINDOW_BYTES >= window_bytes);
-            let is_queued = delay_us? > threshold_us;
-            // A full buffer can be shorter than a distant peer's threshold, so that peer abstains.
-            let abstains = direction == INBOUND
-                && is_downlink_overestimated
-                && !is_queued
-                && delay_us? > queue_us_max;
-            self.latest_votes[direction] = Some(is_queued).filter(|_| !abstains);
-            self.latest_votes[direction]
-        })
+        downlink: &Downlink,
+        tally: &mut Tally,
+    ) {
+        let explained_us =
+            queue_us_max + 1..=self.get_delay_us_max(INBOUND, queue_us_max, downlink);
+        let delay_us = self.lowest_delay_us.take().filter(|it| !explained_us.contains(it));
+        let is_queued = delay_us.map(|it| it > queue_us_max);
+        self.was_queued = is_queued.unwrap_or(self.was_queued);
+        tally.add_voter(is_queued, self.was_queued);
     }
 
-    /// Notes that the latest report came with a full chunk, and returns its queueing delay.
-    pub(crate) fn record_chunk_delay(&mut self) -> u64 {
-        let delay_us = self.latest_delays_us[INBOUND];
-        self.chunk_delay_us = Some(self.chunk_delay_us.map_or(delay_us, |it| it.min(delay_us)));
-        delay_us
+    pub(crate) fn record_received_bytes(&mut self, len: usize) {
+        self.received_bytes += len as u64;
     }
 
-    /// Returns true if a sample of this period in `direction` has at most `queue_us_max`.
-    pub(crate) fn has_unqueued_sample(&self, direction: usize, queue_us_max: u64) -> bool {
-        self.queue_delays_us[direction].is_some_and(|it| it <= queue_us_max)
-    }
-
-    pub(crate) fn get_latest_vote(&self, direction: usize) -> Option<bool> {
-        self.latest_votes[direction]
-    }
-
-    /// Applies the period's delay in `direction` if it is a step of the path or of a clock. Returns
-    /// whether there was a recent step, or `None` without a sample.
-    pub(crate) fn detect_delay_step(
-        &mut self,
-        now: Timestamp,
-        direction: usize,
-        load: Load,
-        timing: &Timing,
-    ) -> Option<bool> {
-        let is_inbound = direction == INBOUND;
-        let chunk_us = self.chunk_delay_us.take_if(|_| is_inbound);
-        let sample =
-            DelaySample { is_inbound, frame_us: self.queue_delays_us[direction]?, chunk_us };
-        // A change of the load shows only after one round trip through both queues.
-        let duration_us_min = self.get_rtt_us()
-            + self.latest_delays_us.iter().sum::<u64>()
-            + crate::links::get_period_us(timing);
-        if self.plateaus[direction].add_sample(now, sample, load, duration_us_min, timing) {
-            // A delay toward one peer alone may be the full queue of that peer's downlink.
-            if is_inbound || self.plateaus[direction].matches_reverse_step(now, timing) {
-                self.apply_delay_step(now, direction, timing);
-            }
-            self.step_expiry_times[direction] = now + timing.deadline_us / 2;
-        }
-        Some(now < self.step_expiry_times[direction])
-    }
-
-    /// Counts the recurring delay in `direction` as the path's own.
-    pub(crate) fn apply_delay_step(&mut self, now: Timestamp, direction: usize, timing: &Timing) {
-        self.step_expiry_times[direction] = 0;
-        let follows_reverse_step = self.plateaus[direction].matches_reverse_step(now, timing);
-        let Some(step_us) = self.plateaus[direction].take_delay_us() else { return };
-        if !follows_reverse_step {
-            self.plateaus[INBOUND + OUTBOUND - direction].record_reverse_step(now, step_us, timing);
-        }
-        self.raise_base_delay(direction, step_us);
-    }
-
-    /// Applies a recurring inbound delay to both directions, if the idle outbound one has it too.
-    /// No chunk can confirm it while TCP's window still suits the shorter path.
-    pub(crate) fn apply_symmetric_step(&mut self, now: Timestamp, timing: &Timing) {
-        if let Some(outbound_us) = self.queue_delays_us[OUTBOUND]
-            && self.plateaus[INBOUND].has_recurring_delay(outbound_us, timing)
-            && let Some(inbound_us) = self.plateaus[INBOUND].take_delay_us()
-        {
-            self.raise_base_delay(INBOUND, inbound_us);
-            self.raise_base_delay(OUTBOUND, outbound_us);
-            self.plateaus[OUTBOUND] = DelayPlateau::default();
-            self.step_expiry_times = [now + timing.deadline_us / 2; 2];
-        }
-    }
-
-    fn raise_base_delay(&mut self, direction: usize, step_us: u64) {
-        self.queue_delays_us[direction] =
-            self.queue_delays_us[direction].map(|it| it.saturating_sub(step_us));
-        self.delay.raise_base_delay(direction, step_us);
-        self.latest_delays_us[direction] = self.latest_delays_us[direction].saturating_sub(step_us);
-    }
-
-    pub(crate) fn record_bytes(&mut self, direction: usize, len: usize) {
-        self.carried_bytes[direction] += len as u64;
+    /// Slow start keeps a congestion window below the bytes that it has carried.
+    fn get_window_bytes_max(&self, direction: usize) -> u64 {
+        INITIAL_WINDOW_BYTES + [self.received_bytes, self.delivery.get_sent_bytes()][direction]
     }
 
     pub fn get_queue_delay_us(&self, direction: usize) -> u64 {
@@ -460,7 +392,7 @@ impl Link {
 
     /// Returns the round trips that slow start adds to the next `chunk_count` chunks in `direction`.
     pub fn get_slow_start_us(&self, direction: usize, chunk_count: u32) -> f64 {
-        let window_bytes = self.carried_bytes[direction] + INITIAL_WINDOW_BYTES;
+        let window_bytes = self.get_window_bytes_max(direction);
         let window_count = (u64::from(chunk_count) * CHUNK_LEN as u64).div_ceil(window_bytes);
         let round_count = (window_count + 1).next_power_of_two().ilog2() - 1;
         f64::from(round_count) * self.get_rtt_us() as f64

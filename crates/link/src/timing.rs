@@ -60,6 +60,11 @@ impl Timing {
         self.offer_us = (self.queue_us as f64 * OFFER_QUEUES) as u64;
     }
 
+    /// Returns the time between two adjustments of the rates.
+    pub(crate) fn get_period_us(&self) -> u64 {
+        (3 * self.queue_us).max(self.deadline_us / 25)
+    }
+
     /// A download without a new chunk for this long has stalled.
     pub fn get_stall_us(&self) -> u64 {
         self.deadline_us / 3 + self.queue_us

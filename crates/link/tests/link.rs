@@ -2,7 +2,7 @@
 
 use witness_commitment::{CHUNK_LEN, PublicKey};
 use witness_link::{
-    INBOUND, LinkPolicy, Links, OUTBOUND, REQUEST_RESERVE_COUNT, ServiceClass, Timing, convert_rate,
+    INBOUND, LinkPolicy, Links, OUTBOUND, REQUEST_RESERVE_COUNT, Timing, convert_rate,
 };
 use witness_primitives::{MIB, PeerKey, SECOND_US, Timestamp};
 use witness_wire::Extensions;
@@ -52,9 +52,14 @@ impl Network {
         let remote_now = self.now + CLOCK_OFFSET_US + ONE_WAY_US + queue_us;
         for &peer in peers {
             let report = self.local[peer].build_report(self.now);
-            self.remote[peer].receive_report(remote_now, &report);
+            self.remote.receive_report(remote_now, peer, &report, &self.timing);
             let reply = self.remote[peer].build_report(remote_now);
-            self.local[peer].receive_report(self.now + 2 * ONE_WAY_US + queue_us, &reply);
+            self.local.receive_report(
+                self.now + 2 * ONE_WAY_US + queue_us,
+                peer,
+                &reply,
+                &self.timing,
+            );
         }
         self.now += 2 * ONE_WAY_US + queue_us;
     }
@@ -73,19 +78,6 @@ impl Network {
             }
         }
         chunk_count * CHUNK_LEN
-    }
-
-    /// Uploads while the first `queued_count` peers see a growing queue. Returns the uplink's estimate
-    /// as a share of the configured rate.
-    fn measure_rate_share(&mut self, queued_count: usize) -> f64 {
-        let peers = self.peers.clone();
-        for queue_us in [0, 150_000, 250_000, 350_000] {
-            self.upload_chunks(SECOND_US);
-            self.exchange_reports(&peers[..queued_count], queue_us);
-            self.exchange_reports(&peers[queued_count..], 0);
-            self.local.adjust_rates(self.now, false, &self.timing);
-        }
-        self.local.get_uplink_bytes_per_us() / convert_rate(LINK_MBIT)
     }
 
     /// Transfers padding from the first peer until no more is requested. Returns the requested lengths.
@@ -125,24 +117,6 @@ fn paces_at_the_configured_rate_and_saves_no_idle_time() {
         let expected_bytes = convert_rate(uplink_mbit) * SECOND_US as f64;
         let share = network.upload_chunks(SECOND_US) as f64 / expected_bytes;
         assert!((1.0..1.01).contains(&share), "{share} of {uplink_mbit} Mbit/s");
-    }
-}
-
-#[test]
-fn lowers_the_uplink_rate_only_if_most_peers_see_a_queue() {
-    assert_eq!(Network::connect(10).measure_rate_share(0), 1.0);
-    assert_eq!(Network::connect(10).measure_rate_share(2), 1.0);
-    assert!(Network::connect(10).measure_rate_share(10) < 0.9);
-}
-
-#[test]
-fn ignores_the_queues_of_unsolicited_and_spare_peers() {
-    let unsolicited = LinkPolicy { is_unsolicited: true, ..LinkPolicy::default() };
-    let spare = LinkPolicy { service_class: ServiceClass::Spare, ..LinkPolicy::default() };
-    for policy in [unsolicited, spare] {
-        let mut network = Network::connect(20);
-        network.peers[..19].iter().for_each(|peer| network.local[*peer].set_policy(policy));
-        assert_eq!(network.measure_rate_share(19), 1.0, "{policy:?}");
     }
 }
 

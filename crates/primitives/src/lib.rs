@@ -43,6 +43,10 @@ pub struct SocketSample {
     pub is_retransmitting: bool,
     /// The lowest round trip of the last minutes.
     pub min_rtt_us: u64,
+    /// What was queued for sending and is not acknowledged yet, neither in order nor selectively.
+    pub backlog_bytes: u64,
+    /// The total that was sent again.
+    pub retransmitted_bytes: u64,
 }
 
 slotmap::new_key_type! {

@@ -171,6 +171,10 @@ pub enum Action<S: ChunkScheme> {
         connection: ConnectionId,
         is_lengthened: bool,
     },
+    /// Answer at once with `SocketSampled`. Without answers, the uplink's rate is never lowered.
+    SampleSocket {
+        connection: ConnectionId,
+    },
     /// Write this record durably, in order. After a failure the driver keeps the latest record of
     /// each key and retries.
     Persist(Record),

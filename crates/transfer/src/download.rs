@@ -27,9 +27,6 @@ pub(crate) fn request_chunks<S: ChunkScheme>(
         table.list_transfers().iter().filter(is_live_download).map(|it| it.id).collect();
     let is_finishing =
         live_ids.len() == 1 && table.find_transfer(&live_ids[0]).is_some_and(lacks_few_chunks);
-    if is_finishing {
-        outbox.links.discard_drained_queue(now, &outbox.timing);
-    }
     for (peer, id) in
         scheduler.expire_requests(now, &live_ids, is_finishing, &outbox.links, &outbox.timing)
     {
@@ -89,8 +86,8 @@ pub(crate) fn request_chunks<S: ChunkScheme>(
             outbox,
         );
     }
-    if scheduler.is_window_full() || scheduler.has_deferred_requests() {
-        outbox.links.record_deferred_requests(scheduler.is_window_full());
+    if scheduler.is_window_full() {
+        outbox.links.record_full_window();
     }
 }
 

@@ -48,6 +48,8 @@ pub enum Output<S: ChunkScheme> {
     },
     /// A scatter needs recipients that are not connected yet.
     RecipientsFailed,
+    /// Asks for a call of `Transfers::record_sample`.
+    SampleSocket(PeerKey),
     /// No connected peer supplies the witness.
     DownloadStalled(Commitment),
     /// A download that had stalled is complete.

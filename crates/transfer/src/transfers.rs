@@ -6,7 +6,7 @@ use rand_chacha::ChaCha8Rng;
 use witness_commitment::{CommitmentId, PublicKey, VerifiedAnnouncement};
 use witness_commitment_store::{BlockId, BodyState, CommitmentStore, Deliverable, Offense};
 use witness_link::{DEFAULT_UPLINK_MBIT, LinkPolicy, Links, Timing, convert_rate};
-use witness_primitives::{FrameClass, PeerKey, Timestamp};
+use witness_primitives::{FrameClass, PeerKey, SocketSample, Timestamp};
 use witness_wire::{
     Announce, ChunkScheme, Extensions, LinkReport, Message, Offer, Reject, Request, get_frame_len,
 };
@@ -158,8 +158,8 @@ impl<S: ChunkScheme> Transfers<S> {
         self.outbox.links.refund_padding(peer, len);
     }
 
-    pub fn record_sample(&mut self, peer: PeerKey, sample: &witness_primitives::SocketSample) {
-        self.outbox.links[peer].set_socket_rtt(sample.min_rtt_us);
+    pub fn record_sample(&mut self, now: Timestamp, peer: PeerKey, sample: &SocketSample) {
+        self.outbox.links.record_sample(now, peer, sample, &self.outbox.timing);
     }
 
     pub fn send_heartbeat(&mut self, now: Timestamp, peer: PeerKey) {
@@ -207,9 +207,6 @@ impl<S: ChunkScheme> Transfers<S> {
             Message::Chunk { progress, delivery, chunk } => {
                 self.receive_report(now, peer, &progress.link);
                 self.activate(now);
-                if S::get_encoded_len(&chunk) >= witness_commitment::CHUNK_LEN {
-                    self.outbox.links.record_chunk_transit(now, peer, &self.outbox.timing);
-                }
                 let (id, identity) = (progress.id, self.outbox.links[peer].get_identity());
                 let arrival = Arrival { peer, progress, delivery, chunk };
                 receive::check_credit(now, &arrival, &mut self.scheduler, &mut self.outbox)?;
@@ -242,9 +239,8 @@ impl<S: ChunkScheme> Transfers<S> {
     }
 
     fn receive_report(&mut self, now: Timestamp, peer: PeerKey, report: &LinkReport) {
-        let link = &mut self.outbox.links[peer];
-        let is_first = !link.has_received_report();
-        link.receive_report(now, report);
+        let is_first = !self.outbox.links[peer].has_received_report();
+        self.outbox.links.receive_report(now, peer, report, &self.outbox.timing);
         // The answer gives the peer the round trip and its first push credit.
         if is_first {
             self.outbox.send_heartbeat(now, peer);
@@ -574,7 +570,9 @@ impl<S: ChunkScheme> Transfers<S> {
         let Self { table, scheduler, deferred, outbox, .. } = self;
         receive::release_deferred_chunks(now, table, scheduler, deferred, store, outbox);
         let is_downloading = self.table.list_transfers().iter().any(|it| !it.is_complete());
-        self.outbox.links.adjust_rates(now, is_downloading, &self.outbox.timing);
+        for peer in self.outbox.links.adjust_rates(now, is_downloading, &self.outbox.timing) {
+            self.outbox.push_output(Output::SampleSocket(peer));
+        }
         self.outbox.timing.set_chunk_time(self.outbox.links.get_download_chunk_us());
         crate::download::request_chunks(
             now,

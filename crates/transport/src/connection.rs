@@ -107,7 +107,11 @@ impl Connection {
     /// Call it before each message, because it also restarts BBR. Unless `is_forced`, it returns a
     /// sample only every 100 ms.
     pub fn sample_socket(&mut self, is_forced: bool) -> Option<SocketSample> {
-        self.monitor.take_sample((&self.socket).into(), is_forced)
+        let mut sample = self.monitor.take_sample((&self.socket).into(), is_forced)?;
+        let unsent_len =
+            self.writer.as_ref().map_or(self.writing_len, |it| it.unsent_ciphertext.len());
+        sample.backlog_bytes += (self.send_queue.get_len() + unsent_len) as u64;
+        Some(sample)
     }
 
     /// Makes the close a reset, which unlike a FIN does not wait behind retransmissions.

@@ -34,12 +34,18 @@ impl SocketMonitor {
         // The next read or write reports a socket that has failed.
         let info = get_tcp_info(&*socket).ok()?;
         self.bbr_restarter.restart_if_due(now, socket, &info);
+        let written_bytes = info.tcpi_bytes_sent.saturating_sub(info.tcpi_bytes_retrans)
+            + u64::from(info.tcpi_notsent_bytes);
+        // Selective acknowledgements are counted in segments, which may be short ones.
+        let sacked_bytes = u64::from(info.tcpi_sacked) * u64::from(info.tcpi_snd_mss);
         Some(SocketSample {
             // Only data in sequence resets it (`tcp_data_queue`), so a lost segment counts as silence.
             receive_idle_us: u64::from(info.tcpi_last_data_recv) * MILLISECOND_US,
             // Any new acknowledgement resets it (`tcp_ack`), and a zero window does not raise it.
             is_retransmitting: info.tcpi_retransmits > 0,
             min_rtt_us: info.tcpi_min_rtt.into(),
+            backlog_bytes: written_bytes.saturating_sub(info.tcpi_bytes_acked + sacked_bytes),
+            retransmitted_bytes: info.tcpi_bytes_retrans,
         })
     }
 }
@@ -88,9 +94,11 @@ mod tests {
         SockRef::from(&receiver).attach_filter(&[drop_all]).unwrap();
         sender.write_all(b"a part of a frame").unwrap();
         wait_for_sample(&sender, |it| it.is_retransmitting);
+        // Of the 17 bytes, one may be offset by the acknowledged SYN.
+        wait_for_sample(&sender, |it| it.backlog_bytes >= 16 && it.retransmitted_bytes >= 17);
         wait_for_sample(&receiver, |it| it.receive_idle_us > 300_000);
 
         SockRef::from(&receiver).detach_filter().unwrap();
-        wait_for_sample(&sender, |it| !it.is_retransmitting);
+        wait_for_sample(&sender, |it| !it.is_retransmitting && it.backlog_bytes == 0);
     }
 }

@@ -81,6 +81,8 @@ pub const ROUND_CPU: Nanos = 3 * MICROSECOND;
 /// How long a thread that wakes waits for the time slice of another to end.
 pub const CORE_WAIT_MAX: Nanos = 1500 * MICROSECOND;
 pub const READ_CALL_CPU: Nanos = 8 * MICROSECOND;
+/// One `getsockopt` for `TCP_INFO`, and the call of the core with its result.
+pub const SAMPLE_CALL_CPU: Nanos = 2 * MICROSECOND;
 pub const WRITE_CALL_CPU: Nanos = 15 * MICROSECOND;
 /// The codec and the protocol core, for each frame sent or received.
 pub const FRAME_CPU: Nanos = 6 * MICROSECOND;

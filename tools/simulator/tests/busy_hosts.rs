@@ -100,10 +100,7 @@ fn blocks_of_a_busy_producer_take_as_long_in_a_larger_roster() {
     );
 }
 
-/// An expected failure: the estimate takes the wait for a core for a queue in the link. With a floor
-/// under the estimate, the test passes.
 #[test]
-#[should_panic(expected = "a starved receiver's estimate falls far below its delivery rate")]
 fn starved_receiver_estimates_at_least_half_of_its_delivery_rate() {
     let plan = Plan::parse(
         "seed = 1

@@ -203,9 +203,7 @@ const DELAY_SPIKES_MS: [(i32, u32); 24] = [
     (1717, 197),
 ];
 
-/// An expected failure: all peers report each spike as a queue, so the producer lowers its rate.
 #[test]
-#[should_panic(expected = "most nodes are late after the producer's delay spikes")]
 fn delay_spikes_do_not_throttle_the_producer() {
     let receivers = Vec::from_iter(1..33);
     let faults = DELAY_SPIKES_MS.map(|(at_ms, length_ms)| {

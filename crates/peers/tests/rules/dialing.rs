@@ -134,7 +134,8 @@ fn connection_that_receives_parts_of_a_frame_is_kept() {
 }
 
 fn set_retransmitting(host: &mut Host, peer: PeerKey, is_retransmitting: bool) {
-    let sample = SocketSample { is_retransmitting, receive_idle_us: u64::MAX, min_rtt_us: 0 };
+    let sample =
+        SocketSample { is_retransmitting, receive_idle_us: u64::MAX, ..SocketSample::default() };
     host.peers.record_sample(host.now, peer, &sample);
 }
 

@@ -440,7 +440,7 @@ impl<S: ChunkScheme> Engine<S> for Node<S> {
             Event::SocketSampled { connection, sample } => {
                 if let Some(peer) = self.peers.find_connection(connection) {
                     self.peers.record_sample(now, peer, &sample);
-                    self.transfers.record_sample(peer, &sample);
+                    self.transfers.record_sample(now, peer, &sample);
                 }
                 return;
             }

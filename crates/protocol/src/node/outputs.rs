@@ -192,6 +192,10 @@ impl<S: ChunkScheme> Node<S> {
                 TransferOutput::RecipientsFailed => {
                     self.topology.report_shortfall(now, Shortfall::Recipients)
                 }
+                TransferOutput::SampleSocket(peer) => {
+                    let connection = self.peers.get_connection(peer);
+                    self.actions.push_back(Action::SampleSocket { connection });
+                }
                 TransferOutput::DemandStalled(commitment) => {
                     self.store.demand_commitment(now, (&commitment).into(), BodyState::Stalled)
                 }

@@ -61,6 +61,7 @@ impl Driver {
                     peer.connection.select_congestion_control(is_lengthened);
                 }
             }
+            Action::SampleSocket { connection } => self.sample_socket(connection, true),
             Action::Persist(record) => relay.records.queue_record(record),
             Action::StoreBody { commitment, chunks } => {
                 relay.body_queue.queue_write(commitment, chunks);

@@ -129,7 +129,7 @@ impl Driver {
         is_congested
     }
 
-    fn sample_socket(&mut self, id: ConnectionId, is_forced: bool) {
+    pub(super) fn sample_socket(&mut self, id: ConnectionId, is_forced: bool) {
         let peer = self.peers.get_mut(&id);
         if let Some(sample) = peer.and_then(|peer| peer.connection.sample_socket(is_forced)) {
             self.handle_event(Event::SocketSampled { connection: id, sample });

@@ -197,8 +197,9 @@ impl Transfer {
         }
         let Outbox { links, timing, .. } = &*outbox;
         let mut planner = Planner::new(now, self, &peers, scheduler, links, timing);
-        let is_downlink_full =
-            has_memory && !self.is_complete() && planner.select_requests(scheduler);
+        if has_memory && !self.is_complete() {
+            planner.select_requests(scheduler);
+        }
         let (dues, changes) = planner.finish_round();
         self.record_advertised_arrivals(now, &dues, timing);
         let chunk_us = CHUNK_LEN as f64 / links.get_uplink_bytes_per_us();
@@ -217,10 +218,6 @@ impl Transfer {
             );
         }
         let outlook = Outlook::compute(now as f64, self, dues, links, timing);
-        // The estimate of a slow downlink grows only while it holds requests back.
-        if is_downlink_full && links.is_downlink_congested() {
-            outbox.links.record_deferred_requests(true);
-        }
         for (peer, Changes { requested_indexes, cancelled_indexes }) in changes {
             if !requested_indexes.is_empty() {
                 self.send_request(now, peer, requested_indexes, outbox);

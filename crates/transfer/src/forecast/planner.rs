@@ -442,9 +442,9 @@ impl<'a> Planner<'a> {
         due_at <= self.now + lead_us || supplier.forecast.is_origin
     }
 
-    /// Requests the chunks whose bids are due. Returns true if the downlink had no room for one.
-    pub fn select_requests(&mut self, scheduler: &mut Scheduler) -> bool {
-        let (chunk_us, mut is_downlink_full) = (self.links.get_download_chunk_us(), false);
+    /// Requests the chunks whose bids are due.
+    pub fn select_requests(&mut self, scheduler: &mut Scheduler) {
+        let chunk_us = self.links.get_download_chunk_us();
         let mut downlink = Timeline::new(self.now, self.timing);
         self.dues
             .iter()
@@ -459,14 +459,12 @@ impl<'a> Planner<'a> {
             };
             if backlogs_us[downlink.get_position(bid.arrives_at)] > DOWNLINK_QUEUES * self.queue_us
             {
-                is_downlink_full = true;
                 continue;
             }
             self.request_chunk(index, bid, scheduler);
             downlink.add_chunk(bid.arrives_at);
             backlogs_us = downlink.compute_backlogs_us(chunk_us);
         }
-        is_downlink_full
     }
 
     /// Returns true if the download waits for its last chunks, and the downlink has room for both replies.

@@ -75,7 +75,7 @@ impl Origin {
     fn receive_report(&mut self, peer: PeerKey) {
         let sent_at_us = self.now as u32 + 1000;
         let report = LinkReport { sent_at_us, delay_us: Some(3000), push_limit: 100_000 };
-        self.links[peer].receive_report(self.now, &report);
+        self.links.receive_report(self.now, peer, &report, &self.timing);
     }
 
     fn start_witness(&mut self) {

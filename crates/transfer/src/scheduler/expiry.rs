@@ -77,7 +77,6 @@ impl Scheduler {
         timing: &Timing,
     ) -> Vec<(PeerKey, CommitmentId)> {
         (self.loads, self.has_live_download) = ([0.0; 2], !live_ids.is_empty());
-        self.has_deferred_requests = false;
         let (mut peers, mut open_count) = (Vec::new(), 0);
         self.busy_peers.retain(|peer| {
             let server = &self.servers[peer];

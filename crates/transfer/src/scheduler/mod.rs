@@ -66,8 +66,6 @@ pub(crate) struct Scheduler {
     reply_count: usize,
     /// A late request is repeated before it is as good as lost.
     can_hedge: bool,
-    /// In this round, a live chunk that a near peer offers was not requested for lack of room.
-    has_deferred_requests: bool,
 }
 
 impl Scheduler {
@@ -85,7 +83,6 @@ impl Scheduler {
             has_live_download: false,
             reply_count: 0,
             can_hedge: true,
-            has_deferred_requests: false,
         }
     }
 

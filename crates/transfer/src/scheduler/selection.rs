@@ -23,6 +23,8 @@ const REFILL_SHARE: f64 = 0.2;
 const TIMEOUT_SHARE_MIN: f64 = 0.25;
 /// At most this part of a witness counts as its last chunks, which bounds the duplicates of a small one.
 const LAST_CHUNKS_SHARE_MAX: f64 = 0.125;
+/// The multiple of the usual queue that requests may build at one peer.
+const QUEUE_FACTOR_MAX: f64 = 2.0;
 /// Each multiple of the usual queue requires this many missing chunks.
 const MISSING_CHUNKS_PER_FACTOR: f64 = 200.0;
 /// The chunks of one peer that one round compares. It bounds the work of a round.
@@ -44,10 +46,6 @@ impl Scheduler {
             (false, true) => BACKGROUND_WINDOW_SHARE - background_load,
             (false, false) => 1.0 - live_load - background_load,
         }
-    }
-
-    pub fn has_deferred_requests(&self) -> bool {
-        self.has_deferred_requests
     }
 
     pub fn is_window_full(&self) -> bool {
@@ -190,14 +188,11 @@ impl Scheduler {
     ) -> Vec<(PeerKey, Vec<u32>)> {
         let Download { id, availability, is_live } = *download;
         let missing_count = f64::from(availability.get_missing_count());
-        // A wide window shows that frames wait for a core, so it is refilled less often.
         // The last chunks must not wait in long queues, so the factor falls toward the end.
-        let window_factor =
-            links.get_window_factor().min(missing_count / MISSING_CHUNKS_PER_FACTOR).max(1.0);
+        let queue_factor = (missing_count / MISSING_CHUNKS_PER_FACTOR).clamp(1.0, QUEUE_FACTOR_MAX);
         let batch_len = compute_batch_len(availability.get_missing_count(), links);
-        let room_min = REFILL_SHARE * (1.0 - 1.0 / window_factor);
+        let room_min = REFILL_SHARE * (1.0 - 1.0 / queue_factor);
         if self.get_room(is_live) <= if is_live { room_min } else { 0.0 } {
-            self.has_deferred_requests |= is_live;
             return Vec::new();
         }
         let peers = self.list_askable_peers(download, links);
@@ -214,7 +209,7 @@ impl Scheduler {
         holders.shuffle(&mut self.random);
         let queue_us_max = (timing.queue_us as f64 * 1.5)
             .max((self.reply_delay_us * 1.5).min(timing.deadline_us as f64 / 50.0))
-            * window_factor;
+            * queue_factor;
         let remaining_us = missing_count * links.get_download_chunk_us() + queue_us_max;
         let class = if is_live { RequestClass::Live } else { RequestClass::Background };
         while self.get_room(is_live) > 0.0
@@ -240,11 +235,6 @@ impl Scheduler {
             let request = OpenRequest { id, index, sent_at: now, depth, kind, class };
             self.add_request(holder.peer, request);
         }
-        let has_unrequested = |it: &Holder| {
-            !it.link.get_policy().is_fallback
-                && it.candidates.iter().any(|index| !pending.reserved.contains(*index))
-        };
-        self.has_deferred_requests |= is_live && holders.iter().any(has_unrequested);
         holders.retain(|holder| !holder.selected.is_empty());
         holders.into_iter().map(|holder| (holder.peer, holder.selected)).collect()
     }

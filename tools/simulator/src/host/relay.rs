@@ -328,6 +328,9 @@ impl Host {
                     );
                 }
             }
+            Action::SampleSocket { connection } => {
+                self.sample_socket(SocketId(connection.0), now, true)
+            }
             Action::Persist(record) => self.persist_record(record, context),
             Action::StoreBody { commitment, .. } => {
                 if commitment.witness_len <= self.setup.get_disk_cache_bytes() {

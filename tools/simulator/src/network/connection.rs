@@ -145,10 +145,12 @@ impl<M> Connection<M> {
         let is_retransmitting = self.sender.is_retransmitting();
         let state = (now + SOCKET_SAMPLE_INTERVAL, Some(is_retransmitting));
         let has_changed = std::mem::replace(&mut self.sample_state, state).1 != state.1;
-        (has_changed || self.partial_read_at.is_some()).then(|| SocketSample {
+        (is_forced || has_changed || self.partial_read_at.is_some()).then(|| SocketSample {
             receive_idle_us: self.partial_read_at.take().map_or(NEVER, |it| now - it) / MICROSECOND,
             is_retransmitting,
             min_rtt_us: self.sender.get_handshake_rtt() / MICROSECOND,
+            backlog_bytes: self.queued_len + self.sender.get_unacknowledged_len(),
+            retransmitted_bytes: self.sender.get_retransmitted_len(),
         })
     }
 

@@ -54,6 +54,7 @@ pub struct Sender<M> {
     buffer_bytes: u64,
     /// Bytes after `sent_offset` that went into a blocked path and await the retransmission timeout.
     dropped_len: u64,
+    retransmitted_len: u64,
     next_send_at: Nanos,
     base_rtt: Nanos,
     timeout_count: u32,
@@ -74,6 +75,7 @@ impl<M> Sender<M> {
             window_end: settings.socket_buffer_bytes,
             buffer_bytes: settings.socket_buffer_bytes,
             dropped_len: 0,
+            retransmitted_len: 0,
             next_send_at: 0,
             base_rtt,
             timeout_count: 0,
@@ -141,6 +143,15 @@ impl<M> Sender<M> {
         self.queued_offset - self.accepted_offset
     }
 
+    /// Short messages request no acknowledgment, and count as delivered once they are sent.
+    pub fn get_unacknowledged_len(&self) -> u64 {
+        self.get_in_flight() + self.queued_offset - self.sent_offset
+    }
+
+    pub fn get_retransmitted_len(&self) -> u64 {
+        self.retransmitted_len
+    }
+
     /// Returns the length of the next burst, which is at most `len_max`.
     pub fn get_next_burst_len(&mut self, now: Nanos, len_max: u32) -> Result<u32, SendBlock> {
         let &WrittenMessage { end_offset, written_at, .. } =
@@ -202,6 +213,7 @@ impl<M> Sender<M> {
 
     pub fn handle_ack(&mut self, now: Nanos, ack: &Ack, base_rtt: Nanos) {
         self.base_rtt = base_rtt;
+        self.retransmitted_len += u64::from(ack.lost_len);
         let kept_end = if ack.is_window_reduced { self.sent_offset } else { self.window_end };
         self.window_end = kept_end.max(ack.window_end);
         if ack.offset > self.acknowledged_offset {

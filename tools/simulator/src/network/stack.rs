@@ -14,8 +14,8 @@ use super::packet::{Endpoint, NetworkEvent, Payload, SocketId, send_packet};
 use super::policer::Policer;
 use super::rounds::EventLoop;
 use crate::calibration::{
-    DOWNLINK_QUEUE_DELAY, HANDSHAKE_CPU, HANDSHAKE_MESSAGE_BYTES, HANDSHAKE_TIMEOUT, SYN_INTERVAL,
-    UPLINK_QUEUE_DELAY, VIRTUAL_UPLINK_QUEUE_DELAY,
+    DOWNLINK_QUEUE_DELAY, HANDSHAKE_CPU, HANDSHAKE_MESSAGE_BYTES, HANDSHAKE_TIMEOUT,
+    SAMPLE_CALL_CPU, SYN_INTERVAL, UPLINK_QUEUE_DELAY, VIRTUAL_UPLINK_QUEUE_DELAY,
 };
 use crate::cpu::{Cpu, Thread};
 use crate::executor::Context;
@@ -205,6 +205,9 @@ impl<M> Stack<M> {
         now: Nanos,
         is_forced: bool,
     ) -> Option<SocketSample> {
+        if is_forced {
+            self.cpu.queue_task(now, Thread::EventLoop, SAMPLE_CALL_CPU);
+        }
         self.connections.get_mut(socket)?.take_sample(now, is_forced)
     }
 

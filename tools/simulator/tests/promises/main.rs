@@ -6,6 +6,7 @@ mod links;
 mod meshes;
 mod outages;
 mod overload;
+mod rates;
 mod regressions;
 mod restarts;
 mod rosters;
