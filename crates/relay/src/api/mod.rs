@@ -19,6 +19,7 @@ mod response_slots;
 mod server;
 mod shared_buffers;
 mod signing_status;
+mod stored_body;
 mod upload;
 mod waiters;
 mod witness_body;
@@ -111,7 +112,7 @@ pub(crate) fn start_servers(config: &Config, relay: Arc<Relay>) -> anyhow::Resul
         upload_budget: UploadBudget::default(),
         response_slots: ResponseSlots::default(),
         shared_buffers: Arc::new(SharedBuffers::new(config.api.shared_buffers_mib)),
-        disk_read_slots: Arc::new(Semaphore::new(witness_body::DISK_READS_MAX)),
+        disk_read_slots: Arc::new(Semaphore::new(stored_body::DISK_READS_MAX)),
         read_priority: ReadPriority::default(),
         read_times: ReadTimes::default(),
         pauses: Pauses::default(),

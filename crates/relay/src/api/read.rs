@@ -20,7 +20,8 @@ use super::half_close::cancel_on_eof;
 use super::read_priority::is_newest_block;
 use super::response_slots::{RESPONSES_MAX, ResponseSlot};
 use super::server::ConnectionCloser;
-use super::witness_body::{WitnessReader, is_stored_body_intact};
+use super::stored_body::is_stored_body_intact;
+use super::witness_body::WitnessReader;
 use super::{Api, ApiError, ApiState, Cause, Interest, describe_commitment};
 use crate::engine_handle::RelayNode;
 

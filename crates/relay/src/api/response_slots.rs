@@ -16,8 +16,8 @@ use witness_protocol::BlockId;
 use super::pauses::RunTimeClock;
 use super::server::ConnectionCloser;
 
-/// For the newest block, and again for all older ones. Each response pins at most one batch of
-/// chunks and its connection's buffer, 0.5 MiB.
+/// For the newest block, and again for all older ones. Each response pins its connection's buffer and
+/// one batch of chunks, 0.5 MiB, or with two batches from disk 1.25 MiB.
 pub(super) const RESPONSES_MAX: usize = 64;
 
 /// A response that is idle for this long can lose its slot.

@@ -5,28 +5,21 @@
 //! from the disk or from peers.
 
 use std::collections::VecDeque;
-use std::io::{self, ErrorKind};
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
 use bytes::Bytes;
 use futures_util::stream::try_unfold;
-use tokio::time::{Instant, timeout_at};
-use tracing::warn;
-use witness_body_store::{BodyCache, READ_RETRY_DELAY, is_transient_error};
-use witness_commitment::{Commitment, VerifiedChunk, verify_chunk};
+use tokio::time::Instant;
+use witness_commitment::{Commitment, VerifiedChunk};
 use witness_protocol::{BlockId, ReadResult, WitnessState};
-use witness_transport::warn_about_peer;
 
 use super::response_slots::{IdleCause, ResponseSlot};
 use super::shared_buffers::BufferWriter;
-use super::{Api, ApiError, Cause, Interest, run_blocking};
+use super::stored_body::StoredReader;
+use super::{Api, ApiError, Interest};
 use crate::engine_handle::RelayNode;
-
-/// Concurrent reads from disk. Each also hashes, so more would take the cores from live blocks.
-pub(super) const DISK_READS_MAX: usize = 2;
 
 const CHUNKS_PER_BATCH: u32 = 4;
 /// A batch for a shared buffer is copied at once, in 0.25 ms, so it pins no memory.
@@ -39,9 +32,6 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(10);
 /// A response waits for a missing chunk until its `timeout_ms` ends, and at least this long.
 const CHUNK_WAIT_MIN: Duration = Duration::from_secs(2);
 
-/// A request waits for the verification of a file until its `timeout_ms` ends, and at least this long.
-const VERIFICATION_WAIT_MIN: Duration = Duration::from_secs(20);
-
 pub(super) struct WitnessReader {
     api: Arc<Api>,
     block: BlockId,
@@ -50,6 +40,7 @@ pub(super) struct WitnessReader {
     deadline: Instant,
     next_index: u32,
     batch: VecDeque<VerifiedChunk>,
+    stored_reader: StoredReader,
     slot: Arc<ResponseSlot>,
 }
 
@@ -74,8 +65,19 @@ impl WitnessReader {
         slot: Arc<ResponseSlot>,
     ) -> Self {
         let (block, batch) = (BlockId::from(&commitment), VecDeque::new());
+        let stored_reader = StoredReader::default();
         slot.mark_idle(IdleCause::Client);
-        Self { api, block, commitment, is_streamed, deadline, next_index: 0, batch, slot }
+        Self {
+            api,
+            block,
+            commitment,
+            is_streamed,
+            deadline,
+            next_index: 0,
+            batch,
+            stored_reader,
+            slot,
+        }
     }
 
     /// Returns the bytes of the witness. An error in the stream aborts the response.
@@ -132,7 +134,7 @@ impl WitnessReader {
 
     /// Returns the chunks from `next_index` on, or none if the call must be repeated.
     async fn fetch_batch(
-        &self,
+        &mut self,
         count_max: u32,
         first_call_at: Instant,
     ) -> Result<Vec<VerifiedChunk>, ApiError> {
@@ -180,77 +182,7 @@ impl WitnessReader {
         {
             return Ok(chunks);
         }
-        let indexes = next_index..commitment.get_chunk_count().min(next_index + count_max);
-        let read =
-            move |cache: &BodyCache| read_stored_chunks(cache, commitment, indexes)?.collect();
         let deadline = self.deadline.max(first_call_at + CHUNK_WAIT_MIN);
-        Ok(read_from_disk(api, commitment, deadline, read).await?.unwrap_or_default())
+        self.stored_reader.read_batch(api, commitment, next_index, deadline).await
     }
-}
-
-/// Verifies every chunk of a stored body, without keeping any. A damaged body is discarded.
-pub(super) async fn is_stored_body_intact(
-    api: &Api,
-    commitment: Commitment,
-    deadline: Instant,
-) -> Result<bool, ApiError> {
-    // The verification stops when this future, and so `request`, is dropped.
-    let request = Arc::new(());
-    let weak_request = Arc::downgrade(&request);
-    let verify = move |cache: &BodyCache| {
-        let chunks = read_stored_chunks(cache, commitment, 0..commitment.get_chunk_count())?;
-        chunks.take_while(|_| weak_request.strong_count() > 0).try_for_each(|chunk| chunk.map(drop))
-    };
-    let verification = read_from_disk(api, commitment, deadline, verify);
-    let result = timeout_at(deadline.max(Instant::now() + VERIFICATION_WAIT_MIN), verification);
-    let result = result.await.map_err(|_| {
-        let message = "the disk is too slow or too busy to verify the stored witness in time";
-        ApiError::new(Cause::TooManyReads, message)
-    })?;
-    Ok(result?.is_some())
-}
-
-/// Runs `read` on a blocking thread. After `None` the caller asks the core again. A lack of file
-/// descriptors or memory is an error from `deadline` on.
-async fn read_from_disk<T: Send + 'static>(
-    api: &Api,
-    commitment: Commitment,
-    deadline: Instant,
-    read: impl FnOnce(&BodyCache) -> io::Result<T> + Send + 'static,
-) -> Result<Option<T>, ApiError> {
-    let relay = api.relay.clone();
-    let slot = api.disk_read_slots.clone().acquire_owned().await;
-    let result = run_blocking(move || {
-        // A blocking call outlives a request whose client has gone, so it holds the slot itself.
-        let _slot = slot;
-        read(&relay.body_queue.cache)
-    });
-    let error = match result.await {
-        Ok(value) => return Ok(Some(value)),
-        Err(error) => error,
-    };
-    if is_transient_error(&error) {
-        let message = format!("cannot read a stored witness: {error}");
-        warn_about_peer(format_args!("{message}"));
-        if Instant::now() >= deadline {
-            return Err(ApiError::storage_failed(message));
-        }
-        tokio::time::sleep(READ_RETRY_DELAY).await;
-    } else {
-        warn!(height = commitment.height, %error, "discarding an unreadable stored witness");
-        api.relay.body_queue.discard_body(commitment.compute_id());
-    }
-    Ok(None)
-}
-
-fn read_stored_chunks(
-    cache: &BodyCache,
-    commitment: Commitment,
-    indexes: Range<u32>,
-) -> io::Result<impl Iterator<Item = io::Result<VerifiedChunk>>> {
-    let reader = cache.open_body(commitment.compute_id())?;
-    Ok(indexes.map(move |index| {
-        verify_chunk(&commitment, reader.read_chunk(index)?)
-            .map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
-    }))
 }
