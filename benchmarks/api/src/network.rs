@@ -1,6 +1,6 @@
 //! Relay processes on loopback. The first one is the producer.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
@@ -8,7 +8,7 @@ use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use procfs::process::Process;
+use procfs::process::{Process, Task};
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
 use witness_client::Client;
@@ -147,18 +147,29 @@ impl Relay {
         &self,
         work: impl Future<Output = T>,
     ) -> Result<(T, Duration)> {
-        let read_times_ns = || -> Result<HashMap<i32, u64>> {
+        let (result, times) = self.measure_threads(work).await?;
+        Ok((result, times.values().sum()))
+    }
+
+    /// Like [`Self::measure_cpu_time`], by thread name.
+    pub async fn measure_threads<T>(
+        &self,
+        work: impl Future<Output = T>,
+    ) -> Result<(T, BTreeMap<String, Duration>)> {
+        let read_times_ns = || -> Result<BTreeMap<(String, i32), u64>> {
             let tasks = self.open_process()?.tasks()?.flatten();
-            Ok(tasks
-                .filter_map(|it| Some((it.tid, it.schedstat().ok()?.sum_exec_runtime)))
-                .collect())
+            let read_task = |task: Task| {
+                Some(((task.stat().ok()?.comm, task.tid), task.schedstat().ok()?.sum_exec_runtime))
+            };
+            Ok(tasks.filter_map(read_task).collect())
         };
         let start_times_ns = read_times_ns()?;
-        let result = work.await;
-        let times_ns = read_times_ns()?.into_iter();
-        let times_ns =
-            times_ns.map(|(id, time_ns)| time_ns - start_times_ns.get(&id).unwrap_or(&0));
-        Ok((result, Duration::from_nanos(times_ns.sum())))
+        let (result, mut times) = (work.await, BTreeMap::new());
+        for (key, time_ns) in read_times_ns()? {
+            let time = Duration::from_nanos(time_ns - start_times_ns.get(&key).unwrap_or(&0));
+            *times.entry(key.0).or_default() += time;
+        }
+        Ok((result, times))
     }
 
     pub fn read_resident_mib(&self) -> Result<u64> {

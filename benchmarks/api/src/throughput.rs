@@ -60,10 +60,20 @@ pub async fn measure_throughput(arguments: &Arguments) -> Result<()> {
     let (mut block_time, mut cpu_time) = (Duration::MAX, Duration::ZERO);
     for window_block_count in WINDOW_BLOCK_COUNTS {
         let blocks = run_closed_loop(&chain, window_block_count, MEASURED_TIME);
-        let (result, loop_cpu_time) = network.relays[1].measure_cpu_time(blocks).await?;
+        let blocks = network.relays[1].measure_threads(blocks);
+        let (result, end_times) = network.relays[0].measure_threads(blocks).await?;
+        let (result, middle_times) = result?;
         let (block_count, elapsed) = result?;
-        let times = (elapsed / block_count, loop_cpu_time / block_count);
-        eprintln!("{window_block_count} in flight: elapsed and CPU time per block {times:.1?}");
+        let times = (elapsed / block_count, middle_times.values().sum::<Duration>() / block_count);
+        let [middle, end] = [middle_times, end_times].map(|mut times| {
+            times.values_mut().for_each(|time| *time /= block_count);
+            times.retain(|_, time| time.as_millis() > 0);
+            times
+        });
+        eprintln!(
+            "{window_block_count} in flight: {:.0?}, middle {middle:.0?}, end {end:.0?}",
+            times.0
+        );
         (block_time, cpu_time) = times.min((block_time, cpu_time));
     }
     let overload_block_time = run_open_loop(&chain, block_time.div_f64(OVERLOAD_FACTOR)).await?;
