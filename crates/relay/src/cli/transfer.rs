@@ -1,5 +1,6 @@
 //! `publish` and `get`.
 
+use std::collections::VecDeque;
 use std::fs::{File, Metadata, Permissions};
 use std::io::{self, IsTerminal, Read, Seek, Write};
 use std::os::fd::AsFd;
@@ -8,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use witness_client::WitnessStream;
 use witness_client::types::{CommitmentBody, Hash, PublicKey};
@@ -66,7 +67,8 @@ pub async fn publish_witness(arguments: PublishArguments) -> Result<()> {
         open_witness(&file).with_context(|| format!("cannot read {}", file.display()))?;
     let mut reader = create_progress_bar(witness_len).wrap_read(reader);
     // This command has nothing else to do, so a blocking read is harmless, and saves a copy.
-    let pieces = std::iter::from_fn(move || read_piece(&mut reader).transpose());
+    let mut used_pieces = VecDeque::new();
+    let pieces = std::iter::from_fn(move || read_piece(&mut reader, &mut used_pieces).transpose());
     let body = futures_util::stream::iter(pieces);
     let commitment = client.publish_witness_stream(height, block_hash, witness_len, body).await?;
     connection.print_result(&commitment, format_commitment)
@@ -143,11 +145,15 @@ impl Read for UnchangedFile {
     }
 }
 
-/// Returns `None` at the end of the file.
-fn read_piece(reader: &mut impl Read) -> io::Result<Option<Bytes>> {
-    let mut piece = vec![0; READ_BUFFER_BYTES];
+/// Returns `None` at the end of the file. It reuses the oldest of `pieces` once that is sent, because
+/// new memory for each piece would double the time in page faults.
+fn read_piece(reader: &mut impl Read, pieces: &mut VecDeque<Bytes>) -> io::Result<Option<Bytes>> {
+    let sent_piece = pieces.front().is_some_and(Bytes::is_unique).then(|| pieces.pop_front());
+    let mut piece = BytesMut::from(sent_piece.flatten().unwrap_or_default());
+    piece.resize(READ_BUFFER_BYTES, 0);
     let len = reader.read(&mut piece)?;
-    Ok((len > 0).then(|| Bytes::from(piece).slice(..len)))
+    pieces.push_back(piece.freeze());
+    Ok(pieces.back().filter(|_| len > 0).map(|piece| piece.slice(..len)))
 }
 
 async fn copy_witness(mut witness: WitnessStream, output: impl Write) -> Result<()> {
@@ -179,4 +185,22 @@ fn format_commitment(body: &CommitmentBody) -> String {
         ("state", body.state.to_string()),
     ];
     format_table(&[], rows.map(|(name, value)| [name.to_owned(), value]))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn piece_is_overwritten_only_after_it_is_dropped() {
+        let (mut reader, mut pieces) = (b"a".chain(&b"bc"[..]).chain(&b"d"[..]), VecDeque::new());
+        let mut read_next = || read_piece(&mut reader, &mut pieces).unwrap();
+        let (first, second) = (read_next().unwrap(), read_next().unwrap());
+        assert_eq!([&first, &second], ["a", "bc"]);
+        let address = first.as_ptr();
+        drop(first);
+        let third = read_next().unwrap();
+        assert_eq!((third.as_ptr(), &third[..], &second[..]), (address, &b"d"[..], &b"bc"[..]));
+        assert_eq!(read_next(), None);
+    }
 }
