@@ -40,8 +40,10 @@ execution_ms = 1
 finality_lag_block_count = 2
 witness_kib = [61440]
 """
-# Runs a command in a network namespace of its own, whose loopback interface no other program uses.
-ISOLATION = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+# Runs a command with a loopback interface and a /dev/shm of its own. With small pages, tmpfs would
+# cost the body writer ten times the CPU time of a disk.
+SETUP = 'ip link set lo up && mount -t tmpfs -o huge=within_size tmpfs /dev/shm && exec "$@"'
+ISOLATION = ["unshare", "--net", "--mount", "sh", "-c", SETUP, "sh"]
 
 Figures = dict[str, float]
 
