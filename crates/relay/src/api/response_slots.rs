@@ -17,7 +17,7 @@ use super::pauses::RunTimeClock;
 use super::server::ConnectionCloser;
 
 /// For the newest block, and again for all older ones. Each response pins its connection's buffer and
-/// one batch of chunks, 0.5 MiB, or with two batches from disk 1.25 MiB.
+/// one batch of chunks, 0.5 MiB, or from disk 0.75 MiB.
 pub(super) const RESPONSES_MAX: usize = 64;
 
 /// A response that is idle for this long can lose its slot.

@@ -5,63 +5,33 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::OwnedSemaphorePermit;
-use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Instant, timeout_at};
 use tracing::warn;
 use witness_body_store::{BodyCache, READ_RETRY_DELAY, is_transient_error};
 use witness_commitment::{Commitment, VerifiedChunk, verify_chunk};
 use witness_transport::warn_about_peer;
 
-use super::{Api, ApiError, Cause};
+use super::{Api, ApiError, Cause, run_blocking};
 
 /// Concurrent reads from disk. Each also hashes, so more would take the cores from live blocks.
 pub(super) const DISK_READS_MAX: usize = 2;
 
+/// Each read costs two wake-ups of a thread, which take as long as 4 chunks.
 const CHUNKS_PER_READ: u32 = 8;
 
 /// A request waits for the verification of a file until its `timeout_ms` ends, and at least this long.
 const VERIFICATION_WAIT_MIN: Duration = Duration::from_secs(20);
 
-/// Reads and verifies one batch while the previous one is sent.
-#[derive(Default)]
-pub(super) struct StoredReader {
-    /// The next batch's first index, and its read.
-    early_read: Option<(u32, JoinHandle<io::Result<Vec<VerifiedChunk>>>)>,
-}
-
-impl StoredReader {
-    /// Returns the chunks from `first_index` on, or none if the caller must ask the core again.
-    pub(super) async fn read_batch(
-        &mut self,
-        api: &Api,
-        commitment: Commitment,
-        first_index: u32,
-        deadline: Instant,
-    ) -> Result<Vec<VerifiedChunk>, ApiError> {
-        let chunk_count = commitment.get_chunk_count();
-        let create_read = |first_index: u32| {
-            let indexes = first_index..chunk_count.min(first_index + CHUNKS_PER_READ);
-            move |cache: &BodyCache| read_stored_chunks(cache, commitment, indexes)?.collect()
-        };
-        let early_chunks = match self.early_read.take() {
-            // After an error, the read is repeated below, which handles it.
-            Some((index, read)) if index == first_index => read.await.ok().and_then(Result::ok),
-            _ => None,
-        };
-        let chunks = match early_chunks {
-            None => read_from_disk(api, commitment, deadline, create_read(first_index)).await?,
-            chunks => chunks,
-        };
-        let next_index = first_index + CHUNKS_PER_READ;
-        if chunks.is_some()
-            && next_index < chunk_count
-            && let Ok(slot) = api.disk_read_slots.clone().try_acquire_owned()
-        {
-            self.early_read = Some((next_index, start_read(api, slot, create_read(next_index))));
-        }
-        Ok(chunks.unwrap_or_default())
-    }
+/// Returns the chunks from `first_index` on, or none if the caller must ask the core again.
+pub(super) async fn read_stored_batch(
+    api: &Api,
+    commitment: Commitment,
+    first_index: u32,
+    deadline: Instant,
+) -> Result<Vec<VerifiedChunk>, ApiError> {
+    let indexes = first_index..commitment.get_chunk_count().min(first_index + CHUNKS_PER_READ);
+    let read = move |cache: &BodyCache| read_stored_chunks(cache, commitment, indexes)?.collect();
+    Ok(read_from_disk(api, commitment, deadline, read).await?.unwrap_or_default())
 }
 
 /// Verifies every chunk of a stored body, without keeping any. A damaged body is discarded.
@@ -94,9 +64,14 @@ async fn read_from_disk<T: Send + 'static>(
     deadline: Instant,
     read: impl FnOnce(&BodyCache) -> io::Result<T> + Send + 'static,
 ) -> Result<Option<T>, ApiError> {
+    let relay = api.relay.clone();
     let slot = api.disk_read_slots.clone().acquire_owned().await;
-    let result = start_read(api, slot.expect("the semaphore is never closed"), read);
-    let error = match result.await.expect("a read does not panic") {
+    let result = run_blocking(move || {
+        // A blocking call outlives a request whose client has gone, so it holds the slot itself.
+        let _slot = slot;
+        read(&relay.body_queue.cache)
+    });
+    let error = match result.await {
         Ok(value) => return Ok(Some(value)),
         Err(error) => error,
     };
@@ -112,19 +87,6 @@ async fn read_from_disk<T: Send + 'static>(
         api.relay.body_queue.discard_body(commitment.compute_id());
     }
     Ok(None)
-}
-
-fn start_read<T: Send + 'static>(
-    api: &Api,
-    slot: OwnedSemaphorePermit,
-    read: impl FnOnce(&BodyCache) -> T + Send + 'static,
-) -> JoinHandle<T> {
-    let relay = api.relay.clone();
-    spawn_blocking(move || {
-        // A blocking call outlives a request whose client has gone, so it holds the slot itself.
-        let _slot = slot;
-        read(&relay.body_queue.cache)
-    })
 }
 
 fn read_stored_chunks(

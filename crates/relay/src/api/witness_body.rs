@@ -17,7 +17,7 @@ use witness_protocol::{BlockId, ReadResult, WitnessState};
 
 use super::response_slots::{IdleCause, ResponseSlot};
 use super::shared_buffers::BufferWriter;
-use super::stored_body::StoredReader;
+use super::stored_body::read_stored_batch;
 use super::{Api, ApiError, Interest};
 use crate::engine_handle::RelayNode;
 
@@ -40,7 +40,6 @@ pub(super) struct WitnessReader {
     deadline: Instant,
     next_index: u32,
     batch: VecDeque<VerifiedChunk>,
-    stored_reader: StoredReader,
     slot: Arc<ResponseSlot>,
 }
 
@@ -65,19 +64,8 @@ impl WitnessReader {
         slot: Arc<ResponseSlot>,
     ) -> Self {
         let (block, batch) = (BlockId::from(&commitment), VecDeque::new());
-        let stored_reader = StoredReader::default();
         slot.mark_idle(IdleCause::Client);
-        Self {
-            api,
-            block,
-            commitment,
-            is_streamed,
-            deadline,
-            next_index: 0,
-            batch,
-            stored_reader,
-            slot,
-        }
+        Self { api, block, commitment, is_streamed, deadline, next_index: 0, batch, slot }
     }
 
     /// Returns the bytes of the witness. An error in the stream aborts the response.
@@ -134,7 +122,7 @@ impl WitnessReader {
 
     /// Returns the chunks from `next_index` on, or none if the call must be repeated.
     async fn fetch_batch(
-        &mut self,
+        &self,
         count_max: u32,
         first_call_at: Instant,
     ) -> Result<Vec<VerifiedChunk>, ApiError> {
@@ -183,6 +171,6 @@ impl WitnessReader {
             return Ok(chunks);
         }
         let deadline = self.deadline.max(first_call_at + CHUNK_WAIT_MIN);
-        self.stored_reader.read_batch(api, commitment, next_index, deadline).await
+        read_stored_batch(api, commitment, next_index, deadline).await
     }
 }
