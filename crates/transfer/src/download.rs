@@ -79,12 +79,9 @@ pub(crate) fn request_chunks<S: ChunkScheme>(
     let (transfers, bodies) = table.list_transfers_mut();
     for transfer in transfers {
         defer_withholders(now, transfer, scheduler, outbox);
-        transfer.exchange_forecasts(
-            now,
-            bodies.find_body(&transfer.id).is_some(),
-            scheduler,
-            outbox,
-        );
+        let has_memory = bodies.find_body(&transfer.id).is_some();
+        let input = scheduler.build_forecast_input(transfer.id, has_memory);
+        transfer.exchange_forecasts(now, &input, &mut scheduler.sources, outbox);
     }
     if scheduler.is_window_full() {
         outbox.links.record_full_window();

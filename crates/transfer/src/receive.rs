@@ -50,8 +50,7 @@ pub(crate) fn keep_chunk<S: ChunkScheme>(
     outbox: &mut Outbox<S>,
 ) -> Result<FrameClass, Box<Offense>> {
     let (id, index) = (progress.id, S::get_index(&chunk));
-    // The chunk counts as wasted until it is kept.
-    scheduler.get_source(peer).earned_count -= 1.0;
+    scheduler.sources.record_chunk(peer);
     let Some(transfer) = table.find_transfer_mut(&id) else {
         if !table.bodies.is_held(&id) {
             outbox.links[peer].record_discarded_chunk(id.height);
@@ -166,7 +165,7 @@ fn insert_chunk<S: ChunkScheme>(
     transfer.availability.add_held(index);
     let sender_class = outbox.links.find_link(peer).map(|link| link.get_policy().service_class);
     if sender_class.is_some() {
-        scheduler.get_source(peer).earned_count += 1.5;
+        scheduler.sources.record_useful_chunk(peer);
     }
 
     // The next offer cancels the other requests for this chunk.

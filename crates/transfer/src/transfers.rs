@@ -116,7 +116,7 @@ impl<S: ChunkScheme> Transfers<S> {
     /// Takes the extensions that both ends of the connection support.
     pub fn set_extensions(&mut self, peer: PeerKey, extensions: Extensions) {
         self.outbox.links[peer].set_extensions(extensions);
-        self.scheduler.update_peer(peer, &self.outbox.links[peer]);
+        self.scheduler.sources.update_peer(peer, &self.outbox.links[peer]);
     }
 
     /// Lets the connection carry padding in both directions.
@@ -129,7 +129,7 @@ impl<S: ChunkScheme> Transfers<S> {
             self.admission.missed.repeat_all_queries(now);
         }
         self.outbox.links[peer].set_policy(policy);
-        self.scheduler.update_peer(peer, &self.outbox.links[peer]);
+        self.scheduler.sources.update_peer(peer, &self.outbox.links[peer]);
         for transfer in self.table.list_transfers_mut().0 {
             transfer.invite_peer(now, peer, &mut self.outbox);
         }

@@ -4,6 +4,9 @@
 //! when it expects the chunks that it has requested. They may request those at once, and their
 //! requests are parked until the chunks arrive. So requests cross the network ahead of the chunks,
 //! and a hop costs a chunk one one-way delay instead of three.
+//!
+//! The rest of the crate reaches it through [`Sources`] for each peer, [`Forecasts`] and
+//! [`Transfer::exchange_forecasts`] for each witness, and [`ReplyPriority`] for each client.
 
 mod origin;
 mod peer;
@@ -12,6 +15,7 @@ mod priority;
 mod report;
 mod schedule;
 mod source;
+mod sources;
 #[cfg(test)]
 mod tests;
 mod timeline;
@@ -27,10 +31,9 @@ use self::peer::{FRAME_REPORT_COUNT, PeerForecast, REPORTS_PER_CHUNK_MAX};
 use self::planner::{Changes, Due, Planner};
 pub(crate) use self::priority::ReplyPriority;
 use self::report::{Outlook, compute_reply_interval_us};
-pub(crate) use self::source::Source;
+pub(crate) use self::sources::Sources;
 use self::timeline::Timeline;
 use crate::outbox::Outbox;
-use crate::scheduler::Scheduler;
 use crate::transfer::Transfer;
 use witness_link::{Links, Timing};
 
@@ -59,6 +62,14 @@ impl Arrival {
     fn precedes(self, other: Self) -> bool {
         (other.generation, self.time) < (self.generation, other.time)
     }
+}
+
+/// What one round needs to know of the node's other requests and its memory.
+pub(crate) struct RoundInput {
+    pub has_memory: bool,
+    pub has_duplicate_budget: bool,
+    /// The chunks that are expected from requests without a forecast.
+    pub unplanned: ChunkSet,
 }
 
 /// The forecasts of one witness.
@@ -173,17 +184,17 @@ impl Transfer {
     pub fn exchange_forecasts<S: ChunkScheme>(
         &mut self,
         now: Timestamp,
-        has_memory: bool,
-        scheduler: &mut Scheduler,
+        input: &RoundInput,
+        sources: &mut Sources,
         outbox: &mut Outbox<S>,
     ) {
         if now < self.forecasts.next_round_at {
             return;
         }
-        let peers = self.start_round(now, scheduler, &outbox.links, &outbox.timing);
+        let peers = self.start_round(now, sources, &outbox.links, &outbox.timing);
         let former = self.forecasts.peers.iter().map(|(peer, _)| peer);
         for peer in former.filter(|peer| peers.binary_search(peer).is_err()).collect::<Vec<_>>() {
-            self.cancel_planned_requests(now, peer, scheduler, outbox);
+            self.cancel_planned_requests(now, peer, sources, outbox);
         }
         if peers.is_empty() {
             self.forecasts.origin = OriginPlan::default();
@@ -193,18 +204,18 @@ impl Transfer {
             return;
         }
         if self.has_unsent_chunks() && self.servable.is_some() {
-            self.plan_first_copies(now, scheduler, outbox);
+            self.plan_first_copies(now, sources, outbox);
         }
         let Outbox { links, timing, .. } = &*outbox;
-        let mut planner = Planner::new(now, self, &peers, scheduler, links, timing);
-        if has_memory && !self.is_complete() {
-            planner.select_requests(scheduler);
+        let mut planner = Planner::new(now, self, &peers, input, sources, links, timing);
+        if input.has_memory && !self.is_complete() {
+            planner.select_requests(&input.unplanned, sources);
         }
         let (dues, changes) = planner.finish_round();
         self.record_advertised_arrivals(now, &dues, timing);
         let chunk_us = CHUNK_LEN as f64 / links.get_uplink_bytes_per_us();
         for &peer in &peers {
-            let source = scheduler.get_source(peer);
+            let source = sources.get_source(peer);
             let is_slow = source.get_service_us() > SLOW_SERVICE_QUEUES * timing.queue_us as f64
                 || (source.has_failed_probe && self.scatter.is_some());
             self.queue.set_deferred(peer, is_slow);
@@ -224,7 +235,7 @@ impl Transfer {
             }
             let Outbox { links, timing, .. } = &*outbox;
             let interval_us =
-                compute_reply_interval_us(now as f64, (peer, self.id), scheduler, links, timing);
+                compute_reply_interval_us(now as f64, (peer, self.id), sources, links, timing);
             self.send_report(now, peer, (cancelled_indexes, interval_us), &outlook, outbox);
         }
     }
@@ -242,19 +253,18 @@ impl Transfer {
     fn start_round(
         &mut self,
         now: Timestamp,
-        scheduler: &mut Scheduler,
+        sources: &mut Sources,
         links: &Links,
         timing: &Timing,
     ) -> Vec<PeerKey> {
         let Self { forecasts, availability, lifecycle, .. } = self;
         forecasts.next_round_at = now + timing.queue_us * 2 / 5 + links.get_loop_delay_us();
         let (chunk_count, mut peers) = (availability.get_chunk_count(), Vec::new());
-        for peer in Vec::from_iter(scheduler.list_forecast_peers().filter(|_| lifecycle.is_live()))
-        {
+        for peer in Vec::from_iter(sources.list_peers().filter(|_| lifecycle.is_live())) {
             let exchange = availability.find_exchange(peer).filter(|it| !it.is_excluded());
             let (link, Some(exchange)) = (&links[peer], exchange) else { continue };
             if forecasts.advertised_arrivals.is_empty() {
-                scheduler.get_source(peer).reset_estimate(link, links, timing);
+                sources.get_source(peer).reset_estimate(link, links, timing);
             }
             let state = forecasts.get_peer(peer, chunk_count);
             state.add_offers(now, link.get_heard_time() as f64, exchange, availability, timing);

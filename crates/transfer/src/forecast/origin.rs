@@ -9,9 +9,9 @@ use witness_primitives::{PeerKey, PeerMap, Timestamp};
 use witness_wire::{ChunkScheme, Delivery};
 
 use super::Arrival;
+use super::Sources;
 use crate::outbox::Outbox;
 use crate::scatter::{self, Scatter};
-use crate::scheduler::Scheduler;
 use crate::send_queue::SendQueue;
 use crate::transfer::Transfer;
 
@@ -143,18 +143,18 @@ impl Transfer {
     pub(super) fn plan_first_copies<S: ChunkScheme>(
         &mut self,
         now: Timestamp,
-        scheduler: &mut Scheduler,
+        sources: &mut Sources,
         outbox: &mut Outbox<S>,
     ) {
         let Outbox { links, timing, .. } = &*outbox;
         let chunk_count = self.availability.get_chunk_count() as usize;
         self.forecasts.origin.assignments.resize(chunk_count, None);
         self.forecasts.origin.generations.resize(chunk_count, 0);
-        let peers = self.list_responsive(now as f64, scheduler, links, timing);
+        let peers = self.list_responsive(now as f64, sources, links, timing);
         self.forecasts.origin.has_recipient = !peers.is_empty();
-        self.revoke_assignments(now, &peers, scheduler, links, timing);
-        for (peer, index, is_timed) in self.assign_chunks(now, &peers, scheduler, links, timing) {
-            let (source, link) = (scheduler.get_source(peer), &outbox.links[peer]);
+        self.revoke_assignments(now, &peers, sources, links, timing);
+        for (peer, index, is_timed) in self.assign_chunks(now, &peers, sources, links, timing) {
+            let (source, link) = (sources.get_source(peer), &outbox.links[peer]);
             let reserved_count =
                 if is_timed { RESERVED_ALLOWANCE_COUNT } else { LATER_RESERVED_ALLOWANCE_COUNT };
             // In slow start, the reply would hold up the peer's requests for several round trips.
@@ -176,14 +176,14 @@ impl Transfer {
     fn list_responsive(
         &mut self,
         now: f64,
-        scheduler: &mut Scheduler,
+        sources: &mut Sources,
         links: &Links,
         timing: &Timing,
     ) -> Vec<PeerKey> {
         let (queue_us, mut peers, mut responsive) =
             (timing.queue_us as f64, Vec::new(), Vec::new());
         for (peer, exchange) in self.availability.list_exchanges() {
-            let (link, source) = (&links[peer], scheduler.get_source(peer));
+            let (link, source) = (&links[peer], sources.get_source(peer));
             if !is_recipient(link) || exchange.is_excluded() || exchange.is_complete() {
                 continue;
             }
@@ -219,7 +219,7 @@ impl Transfer {
         &mut self,
         now: Timestamp,
         peers: &[PeerKey],
-        scheduler: &mut Scheduler,
+        sources: &mut Sources,
         links: &Links,
         timing: &Timing,
     ) {
@@ -241,7 +241,7 @@ impl Transfer {
             let was_forwarded = links.find_link(peer).is_some_and(|link| {
                 let exchange = availability.find_exchange(peer);
                 let forwarded_at = send_at + link.get_rtt_us() as f64 + FORWARD_QUEUES * queue_us;
-                !scheduler.get_source(peer).has_failed_probe
+                !sources.get_source(peer).has_failed_probe
                     && exchange.is_some_and(|it| !it.is_excluded() && !it.is_complete())
                     && forwarded_at < link.get_heard_time() as f64
             });
@@ -258,7 +258,7 @@ impl Transfer {
         &mut self,
         now: Timestamp,
         peers: &[PeerKey],
-        scheduler: &mut Scheduler,
+        sources: &mut Sources,
         links: &Links,
         timing: &Timing,
     ) -> Vec<(PeerKey, u32, bool)> {
@@ -287,7 +287,7 @@ impl Transfer {
                 continue;
             }
             let compute_cost = |&peer: &PeerKey| {
-                let (link, source) = (&links[peer], scheduler.get_source(peer));
+                let (link, source) = (&links[peer], sources.get_source(peer));
                 let count = plan.recipients[peer].assigned_count;
                 let backlog_us = forecasts.peers.get(peer).map_or(0.0, |it| it.backlog_us);
                 // A peer that has just connected may have all its connections in slow start.

@@ -10,8 +10,7 @@ use witness_wire::ChunkSet;
 use super::peer::{ERROR_QUEUES_MAX, PeerForecast};
 use super::source::{PlannedRequest, Source};
 use super::timeline::{INTERVAL_COUNT, Series, Timeline};
-use super::{Arrival, FRAME_CHUNKS_MAX};
-use crate::scheduler::Scheduler;
+use super::{Arrival, FRAME_CHUNKS_MAX, RoundInput, Sources};
 use crate::transfer::Transfer;
 
 /// The open requests at a peer that claims the whole witness and has delivered nothing since.
@@ -172,16 +171,17 @@ impl<'a> Planner<'a> {
         now: Timestamp,
         transfer: &'a Transfer,
         peers: &[PeerKey],
-        scheduler: &mut Scheduler,
+        input: &RoundInput,
+        sources: &mut Sources,
         links: &'a Links,
         timing: &'a Timing,
     ) -> Self {
         let dues = vec![None; transfer.availability.get_chunk_count() as usize];
         let (now, queue_us, suppliers) = (now as f64, timing.queue_us as f64, Vec::new());
         let mut planner = Self { now, queue_us, transfer, links, timing, suppliers, dues };
-        let margin_us = planner.get_margin_us(scheduler);
+        let margin_us = planner.get_margin_us(input.has_duplicate_budget);
         for &peer in peers {
-            let source = scheduler.get_source(peer);
+            let source = sources.get_source(peer);
             let mut supplier = planner.build_supplier(peer, source);
             planner.estimate_arrivals(&mut supplier, source, margin_us);
             supplier.update_prices(links, timing);
@@ -191,7 +191,7 @@ impl<'a> Planner<'a> {
     }
 
     /// Returns what a second request must gain, if the first one may still be answered.
-    fn get_margin_us(&self, scheduler: &Scheduler) -> f64 {
+    fn get_margin_us(&self, has_duplicate_budget: bool) -> f64 {
         let Self { now, queue_us, transfer, links, timing, .. } = *self;
         // A reply may be waiting in this node's own downlink, where a second one would queue too.
         let inbound_us =
@@ -202,7 +202,7 @@ impl<'a> Planner<'a> {
             let remaining_us = SLOW_RATE_ERROR * missing_count * links.get_download_chunk_us();
             return (timing.deadline_us as f64 / 4.0).max(remaining_us) + inbound_us;
         }
-        if !scheduler.has_duplicate_budget() {
+        if !has_duplicate_budget {
             return timing.deadline_us as f64 / 4.0 + inbound_us;
         }
         let share = missing_count / (LAST_CHUNKS_SHARE * self.dues.len() as f64);
@@ -443,7 +443,7 @@ impl<'a> Planner<'a> {
     }
 
     /// Requests the chunks whose bids are due.
-    pub fn select_requests(&mut self, scheduler: &mut Scheduler) {
+    pub fn select_requests(&mut self, unplanned: &ChunkSet, sources: &mut Sources) {
         let chunk_us = self.links.get_download_chunk_us();
         let mut downlink = Timeline::new(self.now, self.timing);
         self.dues
@@ -452,7 +452,7 @@ impl<'a> Planner<'a> {
             .filter(|due| due.reserves_downlink)
             .for_each(|due| downlink.add_chunk(due.arrival.time));
         let mut backlogs_us = downlink.compute_backlogs_us(chunk_us);
-        for index in self.list_candidates(&scheduler.list_unplanned(self.transfer.id)) {
+        for index in self.list_candidates(unplanned) {
             let Some(bid) = self.select_bid(index).filter(|bid| self.is_bid_due(index, *bid))
             else {
                 continue;
@@ -461,7 +461,7 @@ impl<'a> Planner<'a> {
             {
                 continue;
             }
-            self.request_chunk(index, bid, scheduler);
+            self.request_chunk(index, bid, sources);
             downlink.add_chunk(bid.arrives_at);
             backlogs_us = downlink.compute_backlogs_us(chunk_us);
         }
@@ -475,14 +475,14 @@ impl<'a> Planner<'a> {
             && age_us > HEDGING_DEADLINE_SHARE * self.timing.deadline_us as f64
     }
 
-    fn request_chunk(&mut self, index: u32, bid: Bid, scheduler: &mut Scheduler) {
+    fn request_chunk(&mut self, index: u32, bid: Bid, sources: &mut Sources) {
         let Supplier { peer, forecast, is_credible, .. } = self.suppliers[bid.position];
         // A repair from a holder depends on no forecast, so every peer may build on it.
         let is_repair = forecast.is_held(index)
             && self.transfer.forecasts.advertised_arrivals[index as usize].time.is_finite();
         let generation = self.get_generation(forecast, index).saturating_add(is_repair.into());
         let (supplier, id) = (&mut self.suppliers[bid.position], self.transfer.id);
-        scheduler.get_source(peer).requests.push(PlannedRequest {
+        sources.get_source(peer).requests.push(PlannedRequest {
             id,
             index,
             earliest_at: supplier.get_earliest_time(self.now),
@@ -509,7 +509,7 @@ impl<'a> Planner<'a> {
             replace_before: 0.0,
         };
         if let Some(previous) = self.dues[index as usize].replace(due) {
-            scheduler.get_source(previous.peer).replace_request(id, index);
+            sources.get_source(previous.peer).replace_request(id, index);
             if self.is_hedging() {
                 return;
             }

@@ -6,11 +6,11 @@ use witness_link::{Links, Timing};
 use witness_primitives::{PeerKey, Timestamp};
 use witness_wire::{ChunkScheme, Forecast, Message};
 
+use super::Sources;
 use super::planner::Due;
 use super::schedule::{Job, Schedule};
 use super::{Arrival, FRAME_CHUNKS_MAX};
 use crate::outbox::Outbox;
-use crate::scheduler::Scheduler;
 use crate::transfer::Transfer;
 
 /// A hop adds this part of its round trip, and this multiple of `queue_us`, to a downstream delay.
@@ -81,16 +81,16 @@ impl Outlook {
 pub(super) fn compute_reply_interval_us(
     now: f64,
     (peer, id): (PeerKey, CommitmentId),
-    scheduler: &mut Scheduler,
+    sources: &mut Sources,
     links: &Links,
     timing: &Timing,
 ) -> f64 {
     let (rtt_us, queue_us) = (links[peer].get_rtt_us() as f64, timing.queue_us as f64);
     let horizon_us = HORIZON_RTT_SHARE * rtt_us
         + HORIZON_QUEUES * queue_us
-        + 2.0 * scheduler.get_source(peer).get_delay_us();
+        + 2.0 * sources.get_source(peer).get_delay_us();
     let (mut own_count, mut total_count) = (0.0, 0.0_f64);
-    for (server, source) in scheduler.list_sources() {
+    for (server, source) in sources.list_sources() {
         for request in source.requests.iter().filter(|it| it.is_due_before(now + horizon_us)) {
             own_count += f64::from(server == peer && request.id == id);
             total_count += 1.0;
@@ -171,10 +171,10 @@ impl Transfer {
         &mut self,
         now: Timestamp,
         peer: PeerKey,
-        scheduler: &mut Scheduler,
+        sources: &mut Sources,
         outbox: &mut Outbox<S>,
     ) {
-        let source = scheduler.get_source(peer);
+        let source = sources.get_source(peer);
         let cancelled_indexes: Vec<_> = source.list_indexes(self.id).collect();
         source.abandon_requests(self.id);
         if !self.lifecycle.is_live() && !self.lifecycle.is_stalled() {

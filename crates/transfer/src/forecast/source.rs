@@ -57,11 +57,11 @@ impl PlannedRequest {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Source {
+pub(super) struct Source {
     /// Half of the useful chunks from the peer, less all its other chunks.
     pub earned_count: f64,
     /// Each ends only by a chunk, a reject or the end of the connection.
-    pub(super) requests: Vec<PlannedRequest>,
+    pub requests: Vec<PlannedRequest>,
     /// The time for which a reply was due, and the replies in it. Both decay as the time grows.
     busy_us: f64,
     reply_count: f64,
@@ -73,7 +73,7 @@ pub(crate) struct Source {
     delivered_at: f64,
     missed_forecast_count: u32,
     /// The peer did not return the latest probe of this origin in time.
-    pub(super) has_failed_probe: bool,
+    pub has_failed_probe: bool,
 }
 
 impl Source {
@@ -82,15 +82,14 @@ impl Source {
         self.requests.iter().filter(move |it| !it.is_replaced && it.id == id).map(|it| it.index)
     }
 
-    /// Iterates over those of [`Self::list_indexes`] that were planned to arrive after `time`. The
-    /// others may be requested from peers that exchange no forecasts.
+    /// Iterates over those of [`Self::list_indexes`] that were planned to arrive after `time`.
     pub fn list_timely(&self, id: CommitmentId, time: f64) -> impl Iterator<Item = u32> {
         let requests = self.requests.iter().filter(move |it| !it.is_replaced && it.id == id);
         requests.filter(move |it| it.planned_at > time).map(|it| it.index)
     }
 
     /// Grants credit for a chunk that this node already holds. The request has no timer.
-    pub(super) fn add_probe(&mut self, id: CommitmentId, index: u32) {
+    pub fn add_probe(&mut self, id: CommitmentId, index: u32) {
         self.requests.push(PlannedRequest {
             id,
             index,
@@ -104,7 +103,7 @@ impl Source {
         });
     }
 
-    pub(super) fn has_delivered_since(&self, time: f64) -> bool {
+    pub fn has_delivered_since(&self, time: f64) -> bool {
         self.delivered_at >= time
     }
 
@@ -132,30 +131,30 @@ impl Source {
         self.missed_forecast_count = self.missed_forecast_count.saturating_sub(MISSES_PER_DELIVERY);
     }
 
-    pub(super) fn record_missed_forecasts(&mut self, count: u32) {
+    pub fn record_missed_forecasts(&mut self, count: u32) {
         self.missed_forecast_count =
             (self.missed_forecast_count + count).min(2 * MISSED_FORECASTS_MAX);
     }
 
-    pub(super) fn has_credible_forecasts(&self) -> bool {
+    pub fn has_credible_forecasts(&self) -> bool {
         self.missed_forecast_count <= MISSED_FORECASTS_MAX
     }
 
     /// Notes that the chunk has been requested from another peer. This request stays open.
-    pub(super) fn replace_request(&mut self, id: CommitmentId, index: u32) {
+    pub fn replace_request(&mut self, id: CommitmentId, index: u32) {
         let requests = self.requests.iter_mut().filter(|it| it.index == index && it.id == id);
         requests.for_each(|request| request.is_replaced = true);
     }
 
     /// Stops the timers of the requests for `id`, and no longer expects their chunks.
-    pub(super) fn abandon_requests(&mut self, id: CommitmentId) {
+    pub fn abandon_requests(&mut self, id: CommitmentId) {
         for request in self.requests.iter_mut().filter(|it| it.id == id) {
             (request.started_at, request.is_replaced) = (f64::INFINITY, true);
         }
     }
 
     /// Bounds the service time for a new witness, so that a peer which has recovered is tried again.
-    pub(super) fn reset_estimate(&mut self, link: &Link, links: &Links, timing: &Timing) {
+    pub fn reset_estimate(&mut self, link: &Link, links: &Links, timing: &Timing) {
         if self.delivered_at == 0.0 && links.has_packet_loss() {
             let rtt_us = link.get_rtt_us() as f64;
             (self.delay_us, self.peak_delay_us) =
@@ -173,7 +172,7 @@ impl Source {
 
     /// Adds the time for which a reply was due before `heard_at`, the time of the peer's latest
     /// frame. So neither a retransmission nor a queue in this node's downlink counts as service time.
-    pub(super) fn measure_service(&mut self, heard_at: f64, timing: &Timing) {
+    pub fn measure_service(&mut self, heard_at: f64, timing: &Timing) {
         let started_at = self.requests.iter().map(|it| it.started_at).fold(heard_at, f64::min);
         let memory_us = SERVICE_MEMORY_QUEUES * timing.queue_us as f64;
         let busy_us = (heard_at - started_at.max(self.measured_at)).clamp(0.0, memory_us / 2.0);
@@ -185,16 +184,16 @@ impl Source {
     }
 
     /// Returns the expected time between two replies while one is due.
-    pub(super) fn get_service_us(&self) -> f64 {
+    pub fn get_service_us(&self) -> f64 {
         self.busy_us / self.reply_count.max(f64::MIN_POSITIVE)
     }
 
-    pub(super) fn get_delay_us(&self) -> f64 {
+    pub fn get_delay_us(&self) -> f64 {
         self.delay_us
     }
 
     /// Returns by how much the peer's silence after `since` exceeds what the path explains.
-    pub(super) fn get_silence_us(
+    pub fn get_silence_us(
         &self,
         now: f64,
         since: f64,

@@ -3,6 +3,7 @@ use witness_commitment::CommitmentId;
 use super::peer::REPORTS_PER_CHUNK_MAX;
 use super::schedule::{Job, Schedule};
 use super::source::PlannedRequest;
+use super::source::Source;
 use super::*;
 
 const ID: CommitmentId = CommitmentId { height: 1, digest: [0; 24] };

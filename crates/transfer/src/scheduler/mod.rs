@@ -19,7 +19,7 @@ use std::collections::BTreeSet;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use witness_commitment::CommitmentId;
-use witness_link::{Link, Links, REQUEST_RESERVE_COUNT, Timing};
+use witness_link::{Links, REQUEST_RESERVE_COUNT, Timing};
 use witness_primitives::{PeerKey, PeerMap, PeerSet, Timestamp};
 use witness_wire::{ChunkSet, Delivery};
 
@@ -27,7 +27,7 @@ pub(crate) use self::expiry::get_core_wait_us;
 pub(crate) use self::selection::Download;
 use self::server::{OpenRequest, RequestClass, RequestKind, RequestState, Server};
 use crate::deferred::NewChunk;
-use crate::forecast::Source;
+use crate::forecast::{RoundInput, Sources};
 
 /// Duplicates that can be saved up or owed, and how many useful chunks pay for one.
 const DUPLICATE_CHUNKS_MAX: f64 = 128.0;
@@ -48,8 +48,8 @@ pub(crate) struct Scheduler {
     servers: PeerMap<Server>,
     /// The peers that have had an awaited or expired request since the previous round.
     busy_peers: PeerSet,
-    /// The peers that exchange forecasts.
-    forecast_peers: PeerSet,
+    /// The requests for live chunks at the peers that exchange forecasts.
+    pub sources: Sources,
     /// Each request of `servers`, by chunk. `None` only starts a range.
     requests_by_chunk: BTreeSet<(u32, CommitmentId, Option<PeerKey>)>,
     random: ChaCha8Rng,
@@ -73,7 +73,7 @@ impl Scheduler {
         Self {
             servers: PeerMap::new(),
             busy_peers: PeerSet::default(),
-            forecast_peers: PeerSet::default(),
+            sources: Sources::default(),
             requests_by_chunk: BTreeSet::new(),
             background_offset: random.random(),
             random,
@@ -88,23 +88,15 @@ impl Scheduler {
 
     pub fn add_peer(&mut self, peer: PeerKey) {
         self.servers.insert(peer, Server::default());
+        self.sources.add_peer(peer);
     }
 
     pub fn remove_peer(&mut self, peer: PeerKey) {
         self.busy_peers.remove(peer);
-        self.forecast_peers.remove(peer);
+        self.sources.remove_peer(peer);
         for request in self.servers.remove(peer).iter().flat_map(Server::list_open) {
             self.requests_by_chunk.remove(&(request.index, request.id, Some(peer)));
         }
-    }
-
-    /// Takes a new policy or new extensions of `peer`.
-    pub fn update_peer(&mut self, peer: PeerKey, link: &Link) {
-        self.forecast_peers.set_member(peer, link.exchanges_forecasts());
-    }
-
-    pub fn list_forecast_peers(&self) -> impl Iterator<Item = PeerKey> {
-        self.forecast_peers.iter()
     }
 
     fn list_busy_servers(&self) -> impl Iterator<Item = (PeerKey, &Server)> {
@@ -128,22 +120,17 @@ impl Scheduler {
         self.add_request(peer, OpenRequest { id, index: 0, sent_at: now, depth, kind, class });
     }
 
-    pub fn get_source(&mut self, peer: PeerKey) -> &mut Source {
-        &mut self.servers[peer].source
-    }
-
-    pub fn list_sources(&self) -> impl Iterator<Item = (PeerKey, &Source)> {
-        self.servers.iter().map(|(peer, server)| (peer, &server.source))
-    }
-
     fn list_awaited(&self, id: CommitmentId) -> impl Iterator<Item = &OpenRequest> {
         let requests = self.list_busy_servers().flat_map(|(_, server)| server.list_awaited());
         requests.filter(move |request| request.id == id)
     }
 
-    /// Returns the chunks of `id` that are expected from requests without a forecast.
-    pub fn list_unplanned(&self, id: CommitmentId) -> ChunkSet {
-        self.list_awaited(id).map(|request| request.index).collect()
+    pub fn build_forecast_input(&self, id: CommitmentId, has_memory: bool) -> RoundInput {
+        let unplanned = match self.sources.list_peers().next() {
+            Some(_) => self.list_awaited(id).map(|request| request.index).collect(),
+            None => ChunkSet::default(),
+        };
+        RoundInput { has_memory, has_duplicate_budget: self.has_duplicate_budget(), unplanned }
     }
 
     pub fn has_unexpired_request(&self, id: CommitmentId) -> bool {
@@ -151,9 +138,8 @@ impl Scheduler {
     }
 
     pub fn has_open_request(&self, peer: PeerKey, id: CommitmentId) -> bool {
-        let server = &self.servers[peer];
-        server.list_open().any(|request| request.id == id)
-            || server.source.list_indexes(id).next().is_some()
+        self.servers[peer].list_open().any(|request| request.id == id)
+            || self.sources.has_open_request(peer, id)
     }
 
     /// Iterates over the peers that have an open request for chunk `index` of `id`.
@@ -184,10 +170,7 @@ impl Scheduler {
         }
         server.finished_request_sent_at = 0;
         let Some((request, state)) = server.remove_request(id, index) else {
-            if is_served {
-                server.source.record_delivery(now, link, timing);
-            }
-            return server.source.finish_request((id, index), is_served);
+            return self.sources.finish_request(now, peer, (id, index), is_served, link, timing);
         };
         self.requests_by_chunk.remove(&(index, id, Some(peer)));
         if state == RequestState::Abandoned {

@@ -64,9 +64,8 @@ impl Scheduler {
         } else {
             (missing_count / (window_count * 1.33)).clamp(TIMEOUT_SHARE_MIN, 1.0)
         };
-        let sources = self.forecast_peers.iter().map(|peer| &self.servers[peer].source);
         let overdue_at = links.get_reply_clock() as f64 - timing.deadline_us as f64 / 8.0;
-        let planned = sources.filter(|_| is_live).flat_map(|it| it.list_timely(id, overdue_at));
+        let planned = self.sources.list_timely(id, overdue_at).filter(|_| is_live);
         let mut pending =
             PendingChunks { reserved: planned.collect(), tentative: ChunkSet::default() };
         for (peer, server) in self.list_busy_servers() {

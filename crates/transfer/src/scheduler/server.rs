@@ -9,8 +9,6 @@ use witness_commitment::CommitmentId;
 use witness_link::{Link, Links, Timing};
 use witness_primitives::Timestamp;
 
-use crate::forecast::Source;
-
 /// The weight of a new sample in a peer's estimate.
 const SAMPLE_WEIGHT: f64 = 0.4;
 /// The part of a peer's estimate that is forgotten in one deadline.
@@ -85,8 +83,6 @@ pub(super) struct Server {
     pub finished_request_sent_at: Timestamp,
     /// When the first and the latest request were sent that have expired since `served_at`.
     pub unserved_period: Option<(Timestamp, Timestamp)>,
-    /// The requests for live chunks, if the peer exchanges forecasts.
-    pub source: Source,
 }
 
 impl Server {
