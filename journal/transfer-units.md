@@ -75,8 +75,9 @@ still needed. The limit is now also a third of the memory cache. Simulated, 8 no
 | The same, waiting for 80% of the peers instead of half | 1,035 | 3,370 | 1.03 |
 | The same, and no early repeat while two downloads are live | 972 | 3,310 | 1.02 |
 
-A block then takes 83 ms, which is the event loop's capacity. **Not fixed:** the limit is each producer's own. With a new producer every fourth block, 16 nodes of one core
-at 1.6 times their capacity still finish blocks out of order, with 1.11 copies. None of these variants changed that.
+A block then takes 83 ms, which is the event loop's capacity. The limit is each producer's own: with a new producer every fourth block, 16 nodes of one core
+at 1.6 times their capacity still finish blocks out of order. None of these variants changed that. Their 16 blocks took 19.2 s with 1.11 copies. With all other changes
+to the core up to this entry they take 17.1 s with 1.06, where a single block takes 1.1 s.
 
 **Every node waits for a core.** Requests expired although no peer had failed. The budget for duplicates forgave all debt beyond one chunk, so six useful chunks
 allowed the next burst. Offers were due for every neighbor in every round. One machine, 110 relays on 2 cores, 5 MiB every 2 s, a fifth paused and a fifth restarted, one run each:

@@ -1,0 +1,79 @@
+//! Reads the bodies and the state of the transfers, without changing either.
+
+use witness_commitment::CommitmentId;
+use witness_commitment_store::{BodyState, CommitmentStore, Deliverable};
+use witness_link::convert_rate;
+use witness_primitives::{PeerKey, Timestamp};
+use witness_wire::ChunkScheme;
+
+use super::Transfers;
+use crate::probe::{LinkProbe, TransferProbe};
+
+impl<S: ChunkScheme> Transfers<S> {
+    pub fn get_body_state(&self, id: &CommitmentId) -> BodyState {
+        match self.table.find_transfer(id) {
+            _ if self.table.bodies.is_held(id) => BodyState::Held,
+            Some(transfer) if transfer.lifecycle.is_stalled() => BodyState::Stalled,
+            None if self.table.is_abandoned(id) => BodyState::Stalled,
+            _ => BodyState::Downloading,
+        }
+    }
+
+    pub fn is_stored(&self, id: &CommitmentId) -> bool {
+        self.table.bodies.is_stored(id)
+    }
+
+    /// Returns the chunks of a complete body that is only in memory, unless it is being published.
+    pub fn list_chunks_to_store(
+        &self,
+        id: &CommitmentId,
+        store: &CommitmentStore,
+    ) -> Option<Vec<S::Verified>> {
+        self.table.bodies.list_chunks_to_store(&store.get_servable(id)?)
+    }
+
+    pub fn list_stored(&self) -> Vec<CommitmentId> {
+        self.table.bodies.list_stored().copied().collect()
+    }
+
+    /// Returns up to `count_max` consecutive chunks from memory, also during the download.
+    pub fn read_chunks(
+        &self,
+        deliverable: &Deliverable,
+        first_index: u32,
+        count_max: usize,
+    ) -> Vec<S::Verified> {
+        self.table.bodies.read_chunks(deliverable, first_index, count_max)
+    }
+
+    pub fn get_rtt_us(&self, peer: PeerKey) -> Option<u64> {
+        self.outbox.links.find_link(peer)?.get_measured_rtt_us()
+    }
+
+    /// Returns true if the peer is not asked for chunks until it answers an overdue request.
+    pub fn is_overdue(&self, peer: PeerKey) -> bool {
+        self.scheduler.is_overdue(peer)
+    }
+
+    pub fn probe_link(&self, now: Timestamp) -> LinkProbe {
+        LinkProbe::new(now, &self.outbox.links, &self.uplink)
+    }
+
+    /// Iterates over the open transfers.
+    pub fn list_open_ids(&self) -> impl Iterator<Item = CommitmentId> {
+        self.table.list_transfers().iter().map(|transfer| transfer.id)
+    }
+
+    pub fn probe_transfer(&self, id: &CommitmentId) -> Option<TransferProbe> {
+        let has_memory = self.table.bodies.find_body(id).is_some();
+        Some(TransferProbe::new(self.table.find_transfer(id)?, has_memory, &self.outbox.links))
+    }
+
+    pub fn get_memory_bytes(&self) -> u64 {
+        self.table.bodies.get_used_bytes()
+    }
+
+    pub fn get_uplink_mbit(&self) -> u64 {
+        (self.outbox.links.get_uplink_bytes_per_us() / convert_rate(1)).round() as u64
+    }
+}
