@@ -267,7 +267,7 @@ fn build_message(message: PeerMessage, now: Timestamp) -> Option<Message<RawChun
             Message::Reject(Reject { id: get_id(witness), indexes: indexes.list_values() })
         }
         PeerMessage::Standby(witness, is_standby) => {
-            Message::Standby(witness_wire::Standby { id: get_id(witness), is_standby })
+            Message::Standby(Standby { id: get_id(witness), is_standby })
         }
         PeerMessage::Withdraw(witness) => Message::Withdraw(get_id(witness)),
         PeerMessage::Chunk { progress, chunk, index, delivery } => {
