@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use witness_commitment::PublicKey;
 use witness_primitives::{SECOND_US, Timestamp, TokenBucket};
+use witness_transfer::RECIPIENT_COUNT_MAX;
 
 use crate::LinkView;
 use crate::regions::Regions;
@@ -14,12 +15,11 @@ use crate::regions::Regions;
 /// The pool is twice the part of the roster that may be faulty.
 const POOL_PERCENT: usize = 40;
 /// Half of it may fail, and leave enough recipients.
-const SAMPLE_NODES_MAX: usize = witness_transfer::RECIPIENT_COUNT_MAX;
-const DIAL_COUNT: usize = 48;
+const SAMPLE_NODES_MAX: usize = 2 * RECIPIENT_COUNT_MAX;
 /// A sample is chosen when the round trip to every region is known, or after this time.
 const MEASUREMENT_US: u64 = SECOND_US;
 /// The nodes that are added for failed recipients. The oldest gives way.
-const EXTRA_NODES_MAX: usize = 2 * DIAL_COUNT;
+const EXTRA_NODES_MAX: usize = 2 * RECIPIENT_COUNT_MAX;
 const EXTRA_NODE_LIFETIME_US: u64 = 60 * SECOND_US;
 
 /// Returns the number of nodes from which a sample is drawn.
@@ -40,7 +40,7 @@ pub(crate) struct Sample {
     cursors: Vec<(usize, usize)>,
     /// When each extra node was added.
     extra_nodes: BTreeMap<PublicKey, Timestamp>,
-    extra_budget: TokenBucket<{ EXTRA_NODES_MAX as u64 }, { DIAL_COUNT as u64 / 2 }>,
+    extra_budget: TokenBucket<{ EXTRA_NODES_MAX as u64 }, { RECIPIENT_COUNT_MAX as u64 / 2 }>,
 }
 
 impl Sample {
@@ -98,7 +98,7 @@ impl Sample {
         (self.members, self.cursors) = (cursors.iter().flat_map(list_members).collect(), cursors);
     }
 
-    /// Adds `DIAL_COUNT` nodes that are not `is_connected`. Two thirds are from the nearest
+    /// Adds `RECIPIENT_COUNT_MAX` nodes that are not `is_connected`. Two thirds are from the nearest
     /// region, where a handshake and slow start are short, two thirds of the rest from the next, and so on.
     /// Returns false if the members are the whole pool, or the budget is exhausted.
     pub fn add_extra_nodes(
@@ -109,11 +109,11 @@ impl Sample {
     ) -> bool {
         if self.members.is_empty()
             || self.members.len() == get_pool_len(regions)
-            || !self.extra_budget.try_charge(now, DIAL_COUNT as u64)
+            || !self.extra_budget.try_charge(now, RECIPIENT_COUNT_MAX as u64)
         {
             return false;
         }
-        let mut missing_count = DIAL_COUNT;
+        let mut missing_count = RECIPIENT_COUNT_MAX;
         for position in 0..self.cursors.len() {
             let (region, cursor) = self.cursors[position];
             let candidates = regions.list_candidates(region);

@@ -65,10 +65,6 @@ impl Exchange {
         self.completed_at
     }
 
-    pub fn is_standby(&self) -> bool {
-        self.is_standby
-    }
-
     pub fn is_muted(&self) -> bool {
         self.is_muted
     }

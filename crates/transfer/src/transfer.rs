@@ -457,9 +457,6 @@ impl Transfer {
         is_new: bool,
         outbox: &mut Outbox<S>,
     ) {
-        if self.availability.find_exchange(source).is_some_and(|it| it.is_standby()) {
-            self.availability.schedule_offer(source);
-        }
         let Outbox { links, timing, .. } = &*outbox;
         let is_private = links[source].get_policy().service_class == ServiceClass::Preferred;
         if is_private || (is_new && self.scatter.is_some()) {
@@ -516,7 +513,7 @@ impl Transfer {
             let is_origin = self.is_origin_for(peer, link);
             // A sentry needs its neighbors' offers for the other sentries' chunks.
             let is_muted = scatter::is_target(link)
-                && self.scatter.as_ref().is_some_and(|it| !it.has_reporter(peer))
+                && self.scatter.as_ref().is_some_and(|it| !it.has_recipient(peer))
                 && (self.is_complete() || !link.get_policy().is_neighbor);
             let has_changed =
                 is_muted != exchange.is_muted() || is_origin != exchange.has_advertised_origin();

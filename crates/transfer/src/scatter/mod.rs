@@ -133,10 +133,6 @@ impl Scatter {
         self.recipients.contains_peer(peer)
     }
 
-    pub fn has_reporter(&self, peer: PeerKey) -> bool {
-        self.recipients.is_reporter(peer)
-    }
-
     pub fn remove_peer(&mut self, peer: PeerKey) {
         self.recipients.remove_peer(peer);
     }

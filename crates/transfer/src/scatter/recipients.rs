@@ -14,12 +14,11 @@ use super::{CONFIRMATION_COUNT, ScatterContext, is_target};
 use crate::availability::Exchange;
 
 /// The recipients of a large witness. Fewer would need too much of their uplinks for pushes.
-pub const RECIPIENT_COUNT_MAX: usize = 256;
-const REPORTER_COUNT: usize = 24;
+pub const RECIPIENT_COUNT_MAX: usize = 48;
 /// Half of them may fail, and the others still show which chunks have spread.
 const RECIPIENT_COUNT_MIN: usize = 24;
 /// Each recipient costs the origin its offers, so a small witness has one for this many chunks.
-const CHUNKS_PER_RECIPIENT: usize = 2;
+const CHUNKS_PER_RECIPIENT: usize = 8;
 /// After this many failures, the standby peers may have failed too.
 const MASS_FAILURE_COUNT: usize = 16;
 /// A peer that has failed is drawn last for this many deadlines.
@@ -59,8 +58,6 @@ pub(super) struct Recipient {
     pub assignments: VecDeque<Assignment>,
     /// Its acknowledgement is overdue, so a chunk for it would take the uplink from the others.
     pub is_suspended: bool,
-    /// It reports every new chunk. Any other recipient only acknowledges its own.
-    pub is_reporter: bool,
     state: State,
 }
 
@@ -156,10 +153,6 @@ impl Recipients {
         self.members.contains_key(peer)
     }
 
-    pub fn is_reporter(&self, peer: PeerKey) -> bool {
-        self.members.get(peer).is_some_and(|it| it.is_reporter)
-    }
-
     pub fn remove_peer(&mut self, peer: PeerKey) {
         let recipient = self.members.remove(peer);
         self.failure_count += usize::from(recipient.is_some_and(|it| it.state != State::Failed));
@@ -189,8 +182,7 @@ impl Recipients {
         &'a self,
         context: &ScatterContext<'a>,
     ) -> impl Iterator<Item = Target<'a>> {
-        self.list_targets(context)
-            .filter(|target| !target.recipient.is_suspended && target.recipient.is_reporter)
+        self.list_targets(context).filter(|target| !target.recipient.is_suspended)
     }
 
     pub fn list_members(&self) -> impl Iterator<Item = (PeerKey, &Recipient)> {
@@ -386,11 +378,7 @@ impl Recipients {
             }
             let is_working = self.failure_count == 0 || is_dialed;
             let state = if is_working { State::Working } else { State::Unproven };
-            let reporters =
-                self.members.values().filter(|it| it.is_reporter && it.state != State::Failed);
-            let is_reporter = reporters.count() < REPORTER_COUNT;
-            let recipient =
-                Recipient { assignments: VecDeque::new(), is_suspended: false, is_reporter, state };
+            let recipient = Recipient { assignments: VecDeque::new(), is_suspended: false, state };
             self.members.insert(peer, recipient);
             count += usize::from(is_target(link));
             working_count += usize::from(is_target(link) && is_working);

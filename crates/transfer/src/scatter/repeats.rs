@@ -99,8 +99,7 @@ impl Repeats {
         // offers may be waiting in this node's downlink.
         let silent_at = now.saturating_sub(margin_us).min(context.links.get_reply_clock());
         let reported_at = link.get_heard_time().max(silent_at);
-        let takes_any_chunk =
-            is_uplink_idle && !self.is_behind(target) && target.recipient.is_reporter;
+        let takes_any_chunk = is_uplink_idle && !self.is_behind(target);
         let has_backlog = link.get_backlog_us(now) >= context.timing.queue_us;
         self.candidates.iter().copied().filter(move |&Repeat { index, is_lost }| {
             let acknowledged_at = self.chunks[index as usize].acknowledged_at.unwrap_or(now);
@@ -161,9 +160,7 @@ impl Repeats {
 
 /// Returns the count of offered chunks below which a target is behind. Up to half may be faulty.
 fn compute_offered_count_min(recipients: &Recipients, context: &ScatterContext) -> f64 {
-    let incomplete = recipients
-        .list_targets(context)
-        .filter(|it| it.recipient.is_reporter && !it.exchange.is_complete());
+    let incomplete = recipients.list_targets(context).filter(|it| !it.exchange.is_complete());
     let mut counts: Vec<_> = incomplete.map(|it| it.exchange.get_offered_count()).collect();
     counts.sort_unstable();
     PROGRESS_SHARE_MIN * f64::from(counts.get(counts.len() * 3 / 4).copied().unwrap_or(0))

@@ -74,7 +74,7 @@ impl Turns {
             let is_last = exchange.is_origin()
                 || !link.has_forwarding_credit()
                 || recipient.awaits_proof()
-                || matches!(pass, Pass::Repeats(repeats) if recipient.is_reporter && repeats.is_behind(&target));
+                || matches!(pass, Pass::Repeats(repeats) if repeats.is_behind(&target));
             let penalty_us = (DELAY_WEIGHT * excess_us.max(0.0)) as u64
                 + distance_us
                 + get_startup_us(now, link, context)
