@@ -99,6 +99,10 @@ The slowest of six blocks of 60 MiB after a step, with four processes, one run e
 | Roster, 10 to 55 | 0.76 | 0.83 |
 | Mesh, 2 to 150 | 0.86 | 0.88 |
 
+At first the connection then stayed with CUBIC until a sample was short. On a busy machine, one delayed block was enough for 17 of 96, because delayed acknowledgements kept every later sample long.
+Now each restart decides anew, unless the core reports a longer path. Three runs on a busy machine had 0 of 96, and the slowest blocks after steps of 2 to 25, 10 to 45 and 2 to 150 ms took
+0.69, 0.92 and 0.96 s, against 0.72, 1.12 and 1.10.
+
 Replacing such a connection would delete this rule too, but a queue looks the same, and each false alarm would cost a window.
 
 ## Limits

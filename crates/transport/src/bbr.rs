@@ -8,7 +8,7 @@
 //!
 //! A restart takes its minimum round trip from the socket, which keeps that for 300 s
 //! (`tcp_min_rtt_wlen`). While the path is much longer, BBR's window would shrink to a few packets.
-//! Each restart then ends in CUBIC, which begins in slow start because `bbr_init` resets `ssthresh`.
+//! A restart then ends in CUBIC, which begins in slow start because `bbr_init` resets `ssthresh`.
 //! That also holds if BBR is configured, which would otherwise need 10 s to measure the new path.
 
 use std::time::{Duration, Instant};
@@ -27,6 +27,9 @@ pub(crate) struct BbrRestarter {
     interval: Duration,
     /// The connection began with CUBIC only because its path was short.
     has_short_path_default: bool,
+    /// The core has found the path longer than it was.
+    is_lengthened: bool,
+    /// The last restart has ended in CUBIC.
     is_min_rtt_stale: bool,
 }
 
@@ -35,14 +38,21 @@ impl BbrRestarter {
         // The name is padded with zeros. A variant such as `bbr2` must not be replaced.
         let uses_bbr = socket.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr\0"));
         let restart_at = uses_bbr.then(|| Instant::now() + interval);
-        Self { restart_at, interval, has_short_path_default, is_min_rtt_stale: false }
+        Self {
+            restart_at,
+            interval,
+            has_short_path_default,
+            is_lengthened: false,
+            is_min_rtt_stale: false,
+        }
     }
 
     /// CUBIC leaves slow start for good at the window of a short path, and would need many seconds
     /// to fill a longer one.
     pub(crate) fn handle_path_change(&mut self, socket: SockRef, is_lengthened: bool) {
+        self.is_lengthened = is_lengthened;
         if is_lengthened && (self.has_short_path_default || self.restart_at.is_some()) {
-            (self.restart_at, self.is_min_rtt_stale) = (Some(Instant::now()), true);
+            self.restart_at = Some(Instant::now());
         } else if self.has_short_path_default {
             self.restart_at = None;
             // `SocketOptions::probe` has already reported a refusal.
@@ -72,11 +82,11 @@ impl BbrRestarter {
         };
         // Delayed acknowledgements of small frames also raise `tcpi_rtt`, but leave nothing unsent.
         let is_stale = info.tcpi_rtt > info.tcpi_min_rtt.saturating_mul(BBR_WINDOW_GAIN)
-            && (self.is_min_rtt_stale || info.tcpi_notsent_bytes > 0);
-        if std::mem::replace(&mut self.is_min_rtt_stale, is_stale) == is_stale && now < restart_at {
+            && (self.is_lengthened || info.tcpi_notsent_bytes > 0);
+        if now < restart_at && (self.is_min_rtt_stale || !is_stale) {
             return &[];
         }
-        self.restart_at = Some(now + self.interval);
+        (self.restart_at, self.is_min_rtt_stale) = (Some(now + self.interval), is_stale);
         // Selecting the current algorithm does nothing.
         if is_stale { &["reno", "bbr", "cubic"] } else { &["reno", "bbr"] }
     }
@@ -101,6 +111,7 @@ mod tests {
             restart_at: Some(started_at + INTERVAL),
             interval: INTERVAL,
             has_short_path_default: false,
+            is_lengthened: false,
             is_min_rtt_stale: false,
         };
         for &(time_ms, rtt_us, min_rtt_us, unsent_len, state, expected) in rows {
@@ -113,13 +124,15 @@ mod tests {
     }
 
     #[test]
-    fn avoids_bbr_from_the_first_backlog_until_the_minimum_round_trip_is_fresh() {
+    fn avoids_bbr_while_a_stale_minimum_round_trip_causes_a_backlog() {
         assert_restarts(&[
             (100, 3000, 2000, 60_000, 0, None),
             (200, 25_000, 2000, 60_000, 0, Some("cubic")),
             (300, 25_000, 2000, 0, 0, None),
-            (1200, 25_000, 2000, 0, 0, Some("cubic")),
-            (1300, 25_000, 25_000, 0, 0, Some("bbr")),
+            (1200, 25_000, 2000, 60_000, 0, Some("cubic")),
+            (2200, 25_000, 2000, 0, 0, Some("bbr")),
+            (2300, 25_000, 2000, 60_000, 0, Some("cubic")),
+            (3300, 25_000, 25_000, 60_000, 0, Some("bbr")),
         ]);
     }
 
