@@ -22,6 +22,8 @@ const LOOP_DELAY_FACTOR: u64 = 4;
 /// Without an inbound queue, the request window covers this multiple of `queue_us`, because
 /// requests also wait at their peers.
 const UNQUEUED_WINDOW_FACTOR: u64 = 2;
+/// A starved node's queue is before its cores, which must find replies whenever they run.
+const STARVED_WINDOW_FACTOR: u64 = 4;
 /// A slow downlink caps the uplink at this multiple of its rate. Otherwise a burst of chunks would
 /// hold up the requests for seconds, before any acknowledgement shows that the uplink is slow too.
 const UPLINK_TO_DOWNLINK_RATIO_MAX: f64 = 1.25;
@@ -185,7 +187,11 @@ impl Links {
 
     /// Returns the part of the request window that one chunk from `link` takes until it is due.
     pub fn get_request_load(&self, link: &Link, timing: &Timing) -> f64 {
-        let factor = if self.has_inbound_queue() { 1 } else { UNQUEUED_WINDOW_FACTOR };
+        let factor = match self.has_inbound_queue() {
+            _ if self.is_starved && !self.is_downlink_congested() => STARVED_WINDOW_FACTOR,
+            true => 1,
+            false => UNQUEUED_WINDOW_FACTOR,
+        };
         self.get_download_chunk_us()
             / (link.get_rtt_us() + self.loop_delay_us + factor * timing.queue_us) as f64
     }
@@ -264,6 +270,8 @@ impl Links {
         }
         (self.next_adjustment_at, self.awaits_samples) = (now + timing.get_period_us(), true);
         let (queue_us_max, mut tally) = (self.get_queue_us_max(timing), Tally::default());
+        // The wider window of a starved node builds a longer queue.
+        let queue_us_max = queue_us_max * if self.is_starved { STARVED_WINDOW_FACTOR } else { 1 };
         // Without a download, a queue is not this node's own.
         if is_downloading {
             for link in self.links.values_mut().filter(|link| link.has_vote()) {

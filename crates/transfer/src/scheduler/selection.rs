@@ -188,7 +188,11 @@ impl Scheduler {
         let Download { id, availability, is_live } = *download;
         let missing_count = f64::from(availability.get_missing_count());
         // The last chunks must not wait in long queues, so the factor falls toward the end.
-        let queue_factor = (missing_count / MISSING_CHUNKS_PER_FACTOR).clamp(1.0, QUEUE_FACTOR_MAX);
+        // The replies to a starved node wait for its own cores, and not at its peers.
+        let queue_factor = match links.is_starved() && !links.is_downlink_congested() {
+            true => QUEUE_FACTOR_MAX,
+            false => (missing_count / MISSING_CHUNKS_PER_FACTOR).clamp(1.0, QUEUE_FACTOR_MAX),
+        };
         let batch_len = compute_batch_len(availability.get_missing_count(), links);
         let room_min = REFILL_SHARE * (1.0 - 1.0 / queue_factor);
         if self.get_room(is_live) <= if is_live { room_min } else { 0.0 } {
