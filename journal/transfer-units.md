@@ -79,6 +79,20 @@ A block then takes 83 ms, which is the event loop's capacity. The limit is each 
 at 1.6 times their capacity still finish blocks out of order. None of these variants changed that. Their 16 blocks took 19.2 s with 1.11 copies. With all other changes
 to the core up to this entry they take 17.1 s with 1.06, where a single block takes 1.1 s.
 
+**A backlog beyond the producer's own memory is not fixed.** On an otherwise idle machine with 32 AMD EPYC cores, three alternating runs of the commits before and after
+all changes of this entry but the scheduler's sets:
+
+| | Before | After |
+|---|--:|--:|
+| A line of three with two producers: MiB/s | 1,347, 1,322, 1,273 | 1,248, 1,267, 1,250 |
+| Its goodput at 1.5 times that load, % | 56, 53, 62 | 63, 54, 58 |
+| A roster of 8, 40 blocks every 40 ms: all read after | 9,092, 6,954, 6,525 | 6,559, 6,188, 6,899 |
+| Its copies | 1.01 | 1.01 |
+
+So the real roster did not show the simulator's collapse, the line's goodput misses the target of 90%, and its capacity fell by 5%, probably by the lower limit.
+A simulated line has the same symptom: blocks are in order until the backlog fills the producers' caches, and take 6 to 23 s with 1.3 copies afterwards.
+The likely cause is that the waiting witnesses are then read from disk, and lose their order. No control was run. Delaying the publish call would be the backpressure that is missing.
+
 **Every node waits for a core.** Requests expired although no peer had failed. The budget for duplicates forgave all debt beyond one chunk, so six useful chunks
 allowed the next burst. Offers were due for every neighbor in every round. One machine, 110 relays on 2 cores, 5 MiB every 2 s, a fifth paused and a fifth restarted, one run each:
 
@@ -108,8 +122,14 @@ times over 14 seeds, and was not kept.
 
 ## An idle relay
 
-The target was a quarter of the CPU time with 400 peers. **It is missed:** one machine gave 32 ms per second before, and 34 after, in one run each beside other load.
+The target was a quarter of the CPU time with 400 peers. **It is missed:** the idle machine gave 31 to 34 ms per second before, and 32 to 36 after.
 In the profile, 70% is the 533 heartbeats a second in each direction, with a wake-up for nearly each received one. All timers and scans together are 18%.
 
 So only fewer heartbeats can reach the target. They are how a broken connection is found within 2 s, and that was judged worth 2% of a core. Sending them at the same wall-clock
 time everywhere would merge the wake-ups, but would bias every round-trip sample on shared cores. Neither was built.
+
+## Open
+
+- On 97 real hosts, the last nodes had 50 to 60% steal time and were not short of CPU time, yet waited 182 ms for offers and 140 for replies. Their request window may be too short for their pauses.
+  Two thirds of the nodes were 25 to 55 ms slower than with 0.4.0. No run has separated the paced offers from the other changes in that figure.
+- The tail of a block within a region was not improved. In one trace, the last node's downlink was full for its last 160 ms: it had waited for offers earlier, and a link at the producer's rate never makes that up.
