@@ -80,7 +80,7 @@ at 1.6 times their capacity still finish blocks out of order. None of these vari
 to the core up to this entry they take 17.1 s with 1.06, where a single block takes 1.1 s.
 
 **A backlog beyond the producer's own memory is not fixed.** On an otherwise idle machine with 32 AMD EPYC cores, three alternating runs of the commits before and after
-all changes of this entry but the scheduler's sets:
+this entry's changes, other than the scheduler's sets and the lookups:
 
 | | Before | After |
 |---|--:|--:|
