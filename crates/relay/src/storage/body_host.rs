@@ -49,7 +49,9 @@ impl BodyHost for RelayBodyHost {
         self.engine.submit_event(Event::BodyLost(id));
     }
 
-    fn report_loaded_chunk(&self, id: CommitmentId, index: u32, chunk: Option<RawChunk>) {
+    fn report_loaded_chunk(&self, id: CommitmentId, index: u32, mut chunk: Option<RawChunk>) {
+        // Otherwise the core would hash it under its lock.
+        chunk.iter_mut().for_each(RawChunk::hash_bytes);
         self.engine.submit_event(Event::ChunkLoaded { id, index, chunk });
     }
 
