@@ -12,6 +12,7 @@ mod congestion;
 mod connection;
 mod cubic;
 mod inbound;
+mod io_threads;
 mod link;
 mod outbound;
 mod packet;

@@ -65,6 +65,7 @@ pub enum NetworkEvent<M> {
     PacingTimer(SocketId),
     RetransmissionTimer(SocketId),
     RoundTimer,
+    IoTimer,
     UplinkTimer,
     DownlinkTimer,
 }
