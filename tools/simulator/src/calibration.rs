@@ -67,11 +67,6 @@ pub const READ_BYTES_MAX: u64 = 256 << 10;
 pub const READ_BYTES_AFTER_PAUSE: u64 = 16 << 10;
 /// The frames of one round share a write call up to this length.
 pub const WRITE_BYTES_MAX: u64 = 192 << 10;
-/// A host with more than two cores gives jobs of at least `OFFLOADED_BYTES_MIN` to its I/O threads,
-/// once the event loop has used this budget. A connection has up to `OPEN_READS_MAX` reads there.
-pub type InlineBudget = witness_primitives::TokenBucket<{ 2 << 20 }, { 400 << 20 }>;
-pub const OFFLOADED_BYTES_MIN: u64 = 32 << 10;
-pub const OPEN_READS_MAX: usize = 3;
 /// The pool of chunk buffers grows one slab at a time, once no chunk has arrived for the interval.
 pub const POOL_SLAB_BYTES: u64 = 2 << 20;
 pub const POOL_QUIET_INTERVAL: Nanos = 150 * MILLISECOND;

@@ -9,12 +9,12 @@ use witness_scenario::Hardware;
 
 use crate::calibration::{
     API_READ_CPU_PER_BYTE, CLIENT_READ_CPU_PER_BYTE, CORE_WAIT_MAX, DETAILED_TUNNEL_CPU,
-    DISK_WRITE_CPU_PER_BYTE, FRAME_CPU, InlineBudget, KERNEL_CPU, OFFLOADED_BYTES_MIN, PacketCost,
-    READ_CALL_CPU, RECEIVE_CPU_PER_BYTE, ROUND_CPU, SEND_CPU_PER_BYTE, TUNNEL_CPU, VISIT_CPU,
-    WAKEUP_CPU, WRITE_CALL_CPU,
+    DISK_WRITE_CPU_PER_BYTE, FRAME_CPU, KERNEL_CPU, PacketCost, READ_CALL_CPU,
+    RECEIVE_CPU_PER_BYTE, ROUND_CPU, SEND_CPU_PER_BYTE, TUNNEL_CPU, VISIT_CPU, WAKEUP_CPU,
+    WRITE_CALL_CPU,
 };
 use crate::steal::StealSchedule;
-use crate::time::{MICROSECOND, Nanos};
+use crate::time::Nanos;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Thread {
@@ -31,20 +31,14 @@ pub enum Thread {
     Validator,
     /// The client's side of the reads of [`Self::Background`].
     Readers,
-    /// The relay's I/O threads. It has up to eight, but the event loop cannot keep more than these busy.
-    Io0,
-    Io1,
-    Io2,
-    Io3,
 }
 
-const IO_THREADS: [Thread; 4] = [Thread::Io0, Thread::Io1, Thread::Io2, Thread::Io3];
-const THREAD_COUNT: usize = Thread::Io3 as usize + 1;
+const THREAD_COUNT: usize = Thread::Readers as usize + 1;
 
 /// Names the end of some work in its thread's queue.
 #[derive(Clone, Copy)]
 pub struct Task {
-    pub thread: Thread,
+    thread: Thread,
     /// The thread's total work up to and including this task.
     end_offset: Nanos,
 }
@@ -62,7 +56,6 @@ pub struct Cpu {
     /// In run time.
     updated_at: Nanos,
     steal: Option<Box<StealSchedule>>,
-    inline_budget: InlineBudget,
 }
 
 impl Cpu {
@@ -79,7 +72,6 @@ impl Cpu {
             backlogs: [0; THREAD_COUNT],
             totals: [0; THREAD_COUNT],
             updated_at: 0,
-            inline_budget: InlineBudget::default(),
             steal: (hardware.steal_share > 0.0)
                 .then(|| Box::new(StealSchedule::new(hardware.steal_share, steal_seed))),
         }
@@ -102,7 +94,7 @@ impl Cpu {
     /// Returns the CPU time that the threads of the relay process have been charged.
     pub fn get_relay_time(&self) -> Nanos {
         let threads = [Thread::EventLoop, Thread::Api, Thread::Background];
-        threads.into_iter().chain(IO_THREADS).map(|thread| self.get_thread_time(thread)).sum()
+        threads.into_iter().map(|thread| self.get_thread_time(thread)).sum()
     }
 
     pub fn get_thread_time(&self, thread: Thread) -> Nanos {
@@ -141,26 +133,6 @@ impl Cpu {
         self.backlogs[thread as usize] += cost;
         self.totals[thread as usize] += cost;
         Task { thread, end_offset: self.totals[thread as usize] }
-    }
-
-    /// Returns whether an I/O thread reads or writes the next `len` bytes, and not the event loop.
-    pub fn admit_job(&mut self, now: Nanos, len: u64) -> bool {
-        if self.core_count <= 2 {
-            return false;
-        }
-        let balance = self.inline_budget.get_balance(now / MICROSECOND);
-        self.inline_budget.charge(now / MICROSECOND, balance.min(len));
-        len >= OFFLOADED_BYTES_MIN && len > balance
-    }
-
-    /// Gives a job to an I/O thread, which may have to wake. Jobs with one `key` run in order.
-    pub fn queue_job(&mut self, now: Nanos, key: u64, cost: Nanos) -> Task {
-        self.advance_to(now);
-        let thread_count = IO_THREADS.len().min(self.core_count as usize - 1);
-        let thread =
-            IO_THREADS[(key.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize % thread_count];
-        let is_idle = self.backlogs[thread as usize] == 0;
-        self.queue_task(now, thread, cost + if is_idle { WAKEUP_CPU } else { 0 })
     }
 
     /// Charges the event loop for the peers that the core's scans have examined.

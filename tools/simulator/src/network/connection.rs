@@ -80,22 +80,15 @@ impl<M> Connection<M> {
                 self.take_control_frames().or_else(|| self.bulk_queue.pop_front_if(|_| true))
         {
             let frame_count = if let Payload::Batch(frames) = &payload { frames.len() } else { 1 };
-            let mut cost = compute_byte_cost(len.into(), SEND_CPU_PER_BYTE);
+            let mut cost =
+                frame_count as u64 * FRAME_CPU + compute_byte_cost(len.into(), SEND_CPU_PER_BYTE);
             if self.last_write.0 != round_index || self.last_write.1 >= WRITE_BYTES_MAX {
                 self.last_write = (round_index, 0);
                 cost += WRITE_CALL_CPU;
             }
             self.last_write.1 += u64::from(len);
             self.queued_len -= u64::from(len);
-            let frame_cost = frame_count as u64 * FRAME_CPU;
-            let written_at = if cpu.admit_job(now, len.into()) {
-                let queued_at = cpu.run_task(now, Thread::EventLoop, frame_cost);
-                let task = cpu.queue_job(now, 2 * self.id.0 + 1, cost);
-                cpu.estimate_idle_time(now, task.thread).max(queued_at + cost)
-            } else {
-                cpu.run_task(now, Thread::EventLoop, frame_cost + cost)
-            };
-            self.sender.enqueue(now, written_at, len, payload);
+            self.sender.enqueue(now, cpu.run_task(now, Thread::EventLoop, cost), len, payload);
             self.sender.accept_writes(false);
         }
     }

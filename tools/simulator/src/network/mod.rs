@@ -12,7 +12,6 @@ mod congestion;
 mod connection;
 mod cubic;
 mod inbound;
-mod io_threads;
 mod link;
 mod outbound;
 mod packet;

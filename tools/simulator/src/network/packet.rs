@@ -65,7 +65,6 @@ pub enum NetworkEvent<M> {
     PacingTimer(SocketId),
     RetransmissionTimer(SocketId),
     RoundTimer,
-    IoTimer,
     UplinkTimer,
     DownlinkTimer,
 }

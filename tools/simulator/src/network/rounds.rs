@@ -1,10 +1,9 @@
 //! The rounds of the daemon's event loop: it reads each ready socket once, executes the core's
 //! actions, and writes each socket once. What arrives during a round waits for the next one.
 
-use super::io_threads::OffloadedRead;
 use super::packet::{NetworkEvent, Payload, SocketId};
 use super::stack::{Notification, Stack};
-use crate::calibration::{FRAME_CPU, OPEN_READS_MAX, READ_CALL_CPU, RECEIVE_CPU_PER_BYTE};
+use crate::calibration::{FRAME_CPU, READ_CALL_CPU, RECEIVE_CPU_PER_BYTE};
 use crate::cpu::{Thread, compute_byte_cost};
 use crate::executor::Context;
 use crate::time::{MICROSECOND, Nanos};
@@ -76,7 +75,6 @@ impl<M> Stack<M> {
             && !event_loop.is_congested
             && self.notifications.is_empty()
             && self.readable.is_empty()
-            && self.offloaded_reads.is_empty()
         {
             event_loop.sleep_end = sleep_end;
             context.schedule_event(sleep_end, NetworkEvent::RoundTimer);
@@ -110,15 +108,13 @@ impl<M> Stack<M> {
         socket: SocketId,
         context: &mut Context<E>,
     ) {
-        let open_count = self.count_offloaded_reads(socket);
         let Some(connection) = self.connections.get_mut(socket) else { return };
         let receiver = &mut connection.receiver;
         receiver.is_readable = false;
-        let has_ended = connection.is_reset && receiver.is_drained();
-        if receiver.is_paused || open_count >= if has_ended { 1 } else { OPEN_READS_MAX } {
+        if receiver.is_paused {
             return;
         }
-        if has_ended {
+        if connection.is_reset && receiver.is_drained() {
             return self.fail_connection(socket, context);
         }
         let (earlier_count, mut handshake_step) = (self.notifications.len(), None);
@@ -136,16 +132,8 @@ impl<M> Stack<M> {
         if len > 0 && frame_count == 0 {
             connection.partial_read_at = Some(context.now);
         }
-        let job_cost = READ_CALL_CPU + compute_byte_cost(len, RECEIVE_CPU_PER_BYTE);
-        let is_offloaded =
-            open_count > 0 || (handshake_step.is_none() && self.cpu.admit_job(context.now, len));
-        if is_offloaded {
-            let task = self.cpu.queue_job(context.now, 2 * socket.0, job_cost);
-            let notifications = self.notifications.drain(earlier_count..).collect();
-            self.offloaded_reads.push(OffloadedRead { socket, task, notifications });
-            self.set_io_timer(context);
-        }
-        let cost = frame_count * FRAME_CPU + if is_offloaded { 0 } else { job_cost };
+        let cost =
+            READ_CALL_CPU + frame_count * FRAME_CPU + compute_byte_cost(len, RECEIVE_CPU_PER_BYTE);
         self.cpu.queue_task(context.now, Thread::EventLoop, cost);
         if let Some(step) = handshake_step {
             self.handle_handshake(socket, step, earlier_count, context);

@@ -9,7 +9,6 @@ use witness_primitives::SocketSample;
 
 use super::congestion::TcpSettings;
 use super::connection::ConnectionTable;
-use super::io_threads::OffloadedRead;
 use super::link::Link;
 use super::packet::{Endpoint, NetworkEvent, Payload, SocketId, send_packet};
 use super::policer::Policer;
@@ -57,9 +56,6 @@ pub struct Stack<M> {
     /// The connections for which the current round has queued control frames.
     pub(super) unflushed: VecDeque<SocketId>,
     pub(super) event_loop: EventLoop,
-    /// Oldest first.
-    pub(super) offloaded_reads: Vec<OffloadedRead<M>>,
-    pub(super) io_timer_at: Nanos,
     pub(super) rng: ChaCha8Rng,
     settings: TcpSettings,
 }
@@ -80,8 +76,6 @@ impl<M> Stack<M> {
             readable: VecDeque::new(),
             unflushed: VecDeque::new(),
             event_loop: EventLoop::default(),
-            offloaded_reads: Vec::new(),
-            io_timer_at: 0,
             rng: ChaCha8Rng::from_seed(seed),
             settings,
         }
@@ -119,7 +113,6 @@ impl<M> Stack<M> {
                 self.handle_retransmission_timer(socket, context);
             }
             NetworkEvent::RoundTimer => {}
-            NetworkEvent::IoTimer => self.finish_offloaded_reads(context),
             NetworkEvent::UplinkTimer => self.handle_uplink_timer(context),
             NetworkEvent::DownlinkTimer => self.handle_downlink_timer(context),
         }
@@ -186,7 +179,6 @@ impl<M> Stack<M> {
         }
         (self.is_listening, self.is_suspended) = (false, false);
         self.notifications.clear();
-        self.offloaded_reads.clear();
     }
 
     /// Stops or continues the process.

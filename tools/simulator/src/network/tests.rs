@@ -1,6 +1,6 @@
 //! The network model against closed forms.
 
-use witness_scenario::{CongestionControl, GroupSection, Hardware};
+use witness_scenario::{CongestionControl, GroupSection};
 
 use super::*;
 use crate::calibration::{
@@ -79,7 +79,6 @@ impl Process for Peer {
 #[derive(Clone, Copy)]
 struct Conditions {
     node_count: usize,
-    core_count: u64,
     mbit: f64,
     rtt_ms: f64,
     loss_rate: f64,
@@ -89,7 +88,6 @@ struct Conditions {
 
 const SHORT_PATH: Conditions = Conditions {
     node_count: 2,
-    core_count: 2,
     mbit: 1000.0,
     rtt_ms: 2.0,
     loss_rate: 0.0,
@@ -119,13 +117,7 @@ impl Network {
         };
         let build_peer = |node: usize| {
             let mut stack = Stack::new(
-                Cpu::new(
-                    Hardware {
-                        core_count: conditions.core_count,
-                        ..(&GroupSection::default()).into()
-                    },
-                    [0; 32],
-                ),
+                Cpu::new((&GroupSection::default()).into(), [0; 32]),
                 settings,
                 [node as u8; 32],
             );
@@ -233,28 +225,6 @@ fn receiving_thread_limits_a_very_fast_link() {
         + FRAME_CPU
         + compute_byte_cost(CHUNK_LEN.into(), RECEIVE_CPU_PER_BYTE);
     assert_close(network.measure_transfer(9600), to_seconds(9600 * chunk_cost), 0.02);
-}
-
-#[test]
-fn io_threads_receive_from_several_peers_faster_and_in_order() {
-    let [duration, threaded_duration] = [2, 8].map(|core_count| {
-        let conditions = Conditions { node_count: 9, core_count, mbit: 100_000.0, ..SHORT_PATH };
-        let mut network = Network::connect(conditions);
-        let start = network.now;
-        for node in 1..9 {
-            network.send_chunks(node, 1000);
-        }
-        network.advance_by(5 * SECOND);
-        let received = &network.get_peer(0).received;
-        assert_eq!(received.len(), 8 * 1000);
-        let mut counts = [0; 1000];
-        for &(_, number) in received {
-            counts[number as usize] += 1;
-            assert!(number == 0 || counts[number as usize] <= counts[number as usize - 1]);
-        }
-        received.last().unwrap().0 - start
-    });
-    assert!(2 * threaded_duration < duration, "{threaded_duration} and {duration} ns");
 }
 
 #[test]
