@@ -232,7 +232,9 @@ impl Scatter {
         self.recipients.update_members(now, first_pass_end, context, history);
         let added_peers = self.recipients.draw_members(now, context, history);
         self.recipients.remove_replaced();
-        let needs_connections = self.recipients.take_dial_request(now, context);
+        // Later, the recipients are few because they have finished.
+        let needs_connections = now < first_pass_end + context.timing.get_stall_us()
+            && self.recipients.take_dial_request(now, context);
         (self.turns, self.has_skipped_widespread, self.has_listed_repeats) = Default::default();
         RecipientChanges { added_peers, needs_connections }
     }

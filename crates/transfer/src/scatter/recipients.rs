@@ -47,8 +47,8 @@ pub(super) struct Assignment {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
     Working,
-    /// A standby peer that replaced a failed one. None of its chunks has spread yet.
-    Unproven,
+    /// A standby peer that replaced a failed one at this time. None of its chunks has spread yet.
+    Unproven(Timestamp),
     /// It stays a recipient only until another peer can replace it.
     Failed,
 }
@@ -58,6 +58,8 @@ pub(super) struct Recipient {
     pub assignments: VecDeque<Assignment>,
     /// Its acknowledgement is overdue, so a chunk for it would take the uplink from the others.
     pub is_suspended: bool,
+    /// One of its chunks has spread.
+    has_forwarded: bool,
     state: State,
 }
 
@@ -65,7 +67,17 @@ impl Recipient {
     /// Returns true if it is a replacement whose first chunk has yet to spread. It may have failed
     /// together with its predecessor.
     pub fn awaits_proof(&self) -> bool {
-        self.state == State::Unproven && !self.assignments.is_empty()
+        matches!(self.state, State::Unproven(_)) && !self.assignments.is_empty()
+    }
+
+    pub fn is_working(&self) -> bool {
+        self.state == State::Working
+    }
+
+    /// Returns true if it became a replacement before `time`, and has sent nothing since.
+    pub fn is_unheard(&self, time: Timestamp, link: &Link) -> bool {
+        matches!(self.state, State::Unproven(added_at)
+            if added_at <= time && link.get_heard_time() < added_at)
     }
 }
 
@@ -113,6 +125,8 @@ pub(super) struct Recipients {
     members: PeerMap<Recipient>,
     /// `None` if every peer is a recipient, and none fails.
     count_max: Option<usize>,
+    /// How often each chunk has been sent.
+    send_counts: Vec<u16>,
     /// The former members.
     replaced_peers: BTreeSet<PeerKey>,
     failure_count: usize,
@@ -137,6 +151,7 @@ impl Recipients {
         Self {
             members: PeerMap::new(),
             count_max: (!includes_all).then_some(count),
+            send_counts: vec![0; chunk_count as usize],
             replaced_peers: BTreeSet::new(),
             failure_count: 0,
             has_false_claim: false,
@@ -220,6 +235,8 @@ impl Recipients {
     ) {
         let lacking = self.list_targets(context).filter(|it| !it.exchange.has_chunk(index));
         let added_count = lacking.take(CONFIRMATION_COUNT).count() as u16;
+        let send_count = &mut self.send_counts[index as usize];
+        *send_count = send_count.saturating_add(1);
         self.members[peer].assignments.push_back(Assignment {
             index,
             sent_at: now,
@@ -264,23 +281,30 @@ impl Recipients {
         let margin_us = context.get_margin_us();
         let usual_us = self.spread_delays.find_median_us().unwrap_or(margin_us);
         let timeout_us = (margin_us + usual_us) * 3 / 2;
-        // Only a new connection shows whether the remaining claims are true.
+        // After many false claims, only a new connection that has forwarded a chunk is believed.
         let doubted_before = (self.dial_times.map(|(first_at, _)| first_at))
             .filter(|_| self.has_false_claim && self.failure_count >= MASS_FAILURE_COUNT);
+        let mut doubted_peers = Vec::new();
+        let majority_count = self.members.len() / 2;
         for (peer, recipient) in &mut self.members {
             let (link, record) = (&links[peer], history.get_record(peer));
             let Some(exchange) = availability.find_exchange(peer) else { continue };
             let get_age_us = |it: &Assignment| (now - it.sent_at).saturating_sub(link.get_rtt_us());
             let has_spread = |it: &mut Assignment| {
+                let holder_count = availability.get_holder_count(it.index);
+                // The holders that have the chunk from this node's own repeats show no forwarding.
+                let send_count = usize::from(self.send_counts[it.index as usize]);
+                let count_min = (send_count + CONFIRMATION_COUNT - 1).min(majority_count);
                 exchange.has_chunk(it.index)
-                    && availability.get_holder_count(it.index) >= it.holder_count
+                    && holder_count >= it.holder_count
+                    && usize::from(holder_count) >= count_min
             };
             while let Some(assignment) = recipient.assignments.pop_front_if(has_spread) {
                 let age_us = get_age_us(&assignment).min(timing.deadline_us);
                 record.delay_us += (age_us as f64 - record.delay_us) * SAMPLE_WEIGHT;
                 if assignment.needs_push {
                     self.spread_delays.add_delay(age_us);
-                    recipient.state = State::Working;
+                    (recipient.state, recipient.has_forwarded) = (State::Working, true);
                 }
             }
             let is_late = recipient.assignments.front().is_some_and(|it| {
@@ -288,8 +312,14 @@ impl Recipients {
             });
             let is_false_claim = (exchange.get_completion_time())
                 .is_some_and(|it| it < first_pass_end.saturating_add(link.get_rtt_us() * 3 / 4));
-            let is_doubted = exchange.is_complete() && Some(link.get_open_time()) < doubted_before;
-            let has_failed = is_late || is_false_claim || exchange.is_excluded();
+            let is_doubted = exchange.is_complete()
+                && doubted_before
+                    .is_some_and(|it| link.get_open_time() < it || !recipient.has_forwarded);
+            // Its claim must not count, even if no other peer can replace it.
+            doubted_peers.extend(is_doubted.then_some(peer));
+            let is_unheard =
+                recipient.is_unheard(now.saturating_sub(link.get_rtt_us() + timeout_us), link);
+            let has_failed = is_late || is_unheard || is_false_claim || exchange.is_excluded();
             if (has_failed || is_doubted)
                 && recipient.state != State::Failed
                 && self.count_max.is_some()
@@ -300,7 +330,13 @@ impl Recipients {
                 self.failure_count += 1;
             }
         }
+        doubted_peers.into_iter().for_each(|peer| self.retire_member(peer));
         self.suspend_overdue(now, context);
+    }
+
+    fn retire_member(&mut self, peer: PeerKey) {
+        self.members.remove(peer);
+        self.replaced_peers.insert(peer);
     }
 
     /// If the overdue targets are the majority, the origin's own link may be the cause, so only the
@@ -377,8 +413,13 @@ impl Recipients {
                 continue;
             }
             let is_working = self.failure_count == 0 || is_dialed;
-            let state = if is_working { State::Working } else { State::Unproven };
-            let recipient = Recipient { assignments: VecDeque::new(), is_suspended: false, state };
+            let state = if is_working { State::Working } else { State::Unproven(now) };
+            let recipient = Recipient {
+                assignments: VecDeque::new(),
+                is_suspended: false,
+                has_forwarded: false,
+                state,
+            };
             self.members.insert(peer, recipient);
             count += usize::from(is_target(link));
             working_count += usize::from(is_target(link) && is_working);
@@ -392,8 +433,7 @@ impl Recipients {
         let excess_count = self.members.len().saturating_sub(self.count_max.unwrap_or(usize::MAX));
         let failed = self.members.iter().filter(|(_, it)| it.state == State::Failed);
         for peer in failed.take(excess_count).map(|(peer, _)| peer).collect::<Vec<_>>() {
-            self.members.remove(peer);
-            self.replaced_peers.insert(peer);
+            self.retire_member(peer);
         }
     }
 

@@ -20,8 +20,8 @@ const SPREAD_US: u64 = 30 * MILLISECOND_US;
 enum Behavior {
     Honest,
     Paused,
-    /// Acknowledges its own chunks, and forwards none.
-    Dropping,
+    /// Acknowledges its own chunks, and forwards none from this index on.
+    DroppingFrom(u32),
     /// Claims every chunk, and forwards none.
     Lying,
 }
@@ -93,8 +93,13 @@ impl Origin {
     }
 
     fn list_spread_chunks(&self) -> BTreeSet<u32> {
-        let has_spread = |(sent_at, peer, _): &&(Timestamp, PeerKey, u32)| {
-            self.keys[*peer] == Behavior::Honest && sent_at + SPREAD_US <= self.now
+        let has_spread = |&&(sent_at, peer, index): &&(Timestamp, PeerKey, u32)| {
+            let is_forwarded = match self.keys[peer] {
+                Behavior::Honest => true,
+                Behavior::DroppingFrom(first_index) => index < first_index,
+                Behavior::Paused | Behavior::Lying => false,
+            };
+            is_forwarded && sent_at + SPREAD_US <= self.now
         };
         self.sends.iter().filter(has_spread).map(|(.., index)| *index).collect()
     }
@@ -198,7 +203,7 @@ fn recipients_are_drawn_anew_and_exclude_peers_that_dialed() {
 
 #[test]
 fn standby_peers_replace_recipients_that_fail() {
-    for behavior in [Behavior::Paused, Behavior::Dropping, Behavior::Lying] {
+    for behavior in [Behavior::Paused, Behavior::DroppingFrom(0), Behavior::Lying] {
         let mut origin = Origin::new(2 * RECIPIENT_COUNT_MAX);
         let failed = BTreeSet::from_iter(origin.list_recipients().into_iter().take(10));
         failed.iter().for_each(|peer| origin.keys[*peer] = behavior);
@@ -213,13 +218,47 @@ fn standby_peers_replace_recipients_that_fail() {
 
 #[test]
 fn new_connections_take_over_if_every_connected_peer_fails() {
-    for behavior in [Behavior::Paused, Behavior::Dropping, Behavior::Lying] {
+    for behavior in [Behavior::Paused, Behavior::DroppingFrom(0), Behavior::Lying] {
         let mut origin = Origin::new(3 * RECIPIENT_COUNT_MAX);
         origin.keys.values_mut().for_each(|it| *it = behavior);
         let duration_ms = origin.finish_witness();
         assert!(duration_ms < 750, "the witness took {duration_ms} ms");
         assert_eq!(origin.dial_count, 1);
     }
+}
+
+/// The few lost chunks are repeated so often that many recipients acknowledge each.
+#[test]
+fn acknowledged_repeats_do_not_hide_recipients_that_drop_the_last_chunks() {
+    let mut origin = Origin::new(2 * RECIPIENT_COUNT_MAX);
+    origin.keys.values_mut().for_each(|it| *it = Behavior::DroppingFrom(CHUNK_COUNT - 60));
+    let duration_ms = origin.finish_witness();
+    assert!(duration_ms < 750, "the witness took {duration_ms} ms");
+}
+
+#[test]
+fn false_claims_without_a_replacement_do_not_count_as_a_majority() {
+    let mut origin = Origin::new(RECIPIENT_COUNT_MAX);
+    origin.keys.values_mut().take(30).for_each(|it| *it = Behavior::Lying);
+    for _ in 0..20 {
+        origin.now += ROUND_US;
+        origin.receive_offers();
+        origin.run_round();
+    }
+    assert_eq!(origin.availability.get_majority_completion(), None);
+}
+
+#[test]
+fn replacement_gets_no_chunk_until_it_answers() {
+    let mut origin = Origin::new(2 * RECIPIENT_COUNT_MAX);
+    let recipients = origin.list_recipients();
+    let working = BTreeSet::from_iter(recipients.iter().copied().skip(10));
+    for (_, behavior) in origin.keys.iter_mut().filter(|(peer, _)| !working.contains(peer)) {
+        *behavior = Behavior::Paused;
+    }
+    assert!(origin.finish_witness() < 500);
+    assert!(origin.list_recipients() != recipients);
+    assert!(origin.sends.iter().all(|(_, peer, _)| recipients.contains(peer) || origin.keys[*peer] == Behavior::Honest));
 }
 
 #[test]

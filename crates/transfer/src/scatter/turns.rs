@@ -88,11 +88,16 @@ impl Turns {
         let needs_good_standing = recipients.list_usable(context).any(|it| {
             it.link.is_in_good_standing() && (unsent_count == 0 || !it.exchange.is_complete())
         });
+        // A replacement that has failed too would take the rarest chunk in every round.
+        let needs_answer = recipients
+            .list_usable(context)
+            .any(|it| it.recipient.is_working() && !it.exchange.is_complete());
         let mut target_count = 0;
         let targets =
             recipients.list_targets(context).inspect(|_| target_count += 1).filter(|it| {
                 !it.recipient.is_suspended
                     && !it.exchange.is_complete()
+                    && !(needs_answer && it.recipient.is_unheard(now, it.link))
                     && (it.link.is_in_good_standing() || !needs_good_standing)
             });
         Self { heap: targets.map(build_turn).collect(), target_count }
