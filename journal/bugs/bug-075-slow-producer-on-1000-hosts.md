@@ -1,6 +1,6 @@
 # Bug 75: A slow producer on 1,000 hosts
 
-**Open: simulated in one possible form, and not retested on hosts.**
+**Fixed in its simulated forms, and not retested on 1,000 hosts.** A producer now has [at most 48 recipients](../bounded-producer.md).
 
 **Found by** [a run on 1,000 hosts](../host-series.md#1000-hosts).
 
@@ -24,4 +24,4 @@ The reduction stays, because a producer whose link really slows down needs it. N
 The model is harsher than steal time, because a packet at the end of a spike is delayed by its whole length. And the producer of the hosts' first block lost only 14%. So it is not shown to be the hosts' cause.
 Regular spikes of 20 to 150 ms (1,335 ms at worst), and up to 150 ms of jitter or 3% loss at the producer alone (1,008), were on time.
 
-**With pausing hosts.** The [model of steal time](../steal-time.md) shows the miss of the 401 hosts. The expected failure `blocks_of_a_busy_producer_take_as_long_in_a_larger_roster` in `tools/simulator/tests/busy_hosts.rs` is its small form.
+**With pausing hosts.** The [model of steal time](../steal-time.md) shows the miss of the 401 hosts. The test `blocks_of_a_busy_producer_take_as_long_in_a_larger_roster` in `tools/simulator/tests/busy_hosts.rs` is its small form.
