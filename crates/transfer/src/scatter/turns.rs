@@ -95,9 +95,10 @@ impl Turns {
         let mut target_count = 0;
         let targets =
             recipients.list_targets(context).inspect(|_| target_count += 1).filter(|it| {
+                let is_awaited = needs_answer && it.recipient.is_unheard(now, it.link);
                 !it.recipient.is_suspended
                     && !it.exchange.is_complete()
-                    && !(needs_answer && it.recipient.is_unheard(now, it.link))
+                    && !is_awaited
                     && (it.link.is_in_good_standing() || !needs_good_standing)
             });
         Self { heap: targets.map(build_turn).collect(), target_count }
