@@ -77,6 +77,7 @@ impl Scheduler {
         timing: &Timing,
     ) -> Vec<(PeerKey, CommitmentId)> {
         (self.loads, self.has_live_download) = ([0.0; 2], !live_ids.is_empty());
+        self.has_backlog = live_ids.len() > usize::from(!self.has_backlog);
         let (mut peers, mut open_count) = (Vec::new(), 0);
         self.busy_peers.retain(|peer| {
             let server = &self.servers[peer];

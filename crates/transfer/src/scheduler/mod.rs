@@ -62,6 +62,8 @@ pub(crate) struct Scheduler {
     /// By class, the part of the window that open requests take.
     loads: [f64; 2],
     has_live_download: bool,
+    /// Live downloads have overlapped and not all ended since, so the peers' uplinks are full.
+    has_backlog: bool,
     /// The replies since the node last had nothing to download.
     reply_count: usize,
     /// A late request is repeated before it is as good as lost.
@@ -81,6 +83,7 @@ impl Scheduler {
             duplicate_balance: DUPLICATE_CHUNKS_MAX,
             loads: [0.0; 2],
             has_live_download: false,
+            has_backlog: false,
             reply_count: 0,
             can_hedge: true,
         }

@@ -23,10 +23,8 @@ const REFILL_SHARE: f64 = 0.2;
 const TIMEOUT_SHARE_MIN: f64 = 0.25;
 /// At most this part of a witness counts as its last chunks, which bounds the duplicates of a small one.
 const LAST_CHUNKS_SHARE_MAX: f64 = 0.125;
-/// The multiple of the usual queue that requests may build at one peer.
-const QUEUE_FACTOR_MAX: f64 = 2.0;
-/// Each multiple of the usual queue requires this many missing chunks.
-const MISSING_CHUNKS_PER_FACTOR: f64 = 200.0;
+/// The multiple of the usual queue that a starved node may build at one peer.
+const STARVED_QUEUE_FACTOR: f64 = 2.0;
 /// The chunks of one peer that one round compares. It bounds the work of a round.
 const CANDIDATES_MAX: usize = 256;
 
@@ -187,13 +185,12 @@ impl Scheduler {
     ) -> Vec<(PeerKey, Vec<u32>)> {
         let Download { id, availability, is_live } = *download;
         let missing_count = f64::from(availability.get_missing_count());
-        // The last chunks must not wait in long queues, so the factor falls toward the end.
         // The replies to a starved node wait for its own cores, and not at its peers.
-        let queue_factor = match links.is_starved() && !links.is_downlink_congested() {
-            true => QUEUE_FACTOR_MAX,
-            false => (missing_count / MISSING_CHUNKS_PER_FACTOR).clamp(1.0, QUEUE_FACTOR_MAX),
-        };
-        let batch_len = compute_batch_len(availability.get_missing_count(), links);
+        let is_starved = links.is_starved() && !links.is_downlink_congested();
+        let queue_factor = if is_starved { STARVED_QUEUE_FACTOR } else { 1.0 };
+        // A full uplink serves its clients in turns, so in a backlog each request goes to another peer.
+        let batched_count = if self.has_backlog { 0 } else { availability.get_missing_count() };
+        let batch_len = compute_batch_len(batched_count, links);
         let room_min = REFILL_SHARE * (1.0 - 1.0 / queue_factor);
         if self.get_room(is_live) <= if is_live { room_min } else { 0.0 } {
             return Vec::new();
