@@ -206,7 +206,12 @@ mod tests {
     /// Receives a frame every 20 ms. Each has an inbound and an outbound delay beyond `ONE_WAY_US`,
     /// and `true` if it is a chunk that takes 10 ms in the downlink. Returns the round trip in ms.
     fn measure_rtt_ms(frames: impl IntoIterator<Item = (i64, i64, bool)>) -> u64 {
-        let mut meter = DelayMeter::default();
+        measure_delays(frames).0
+    }
+
+    /// Also returns the queueing delays of the last frame.
+    fn measure_delays(frames: impl IntoIterator<Item = (i64, i64, bool)>) -> (u64, QueueDelays) {
+        let (mut meter, mut delays) = (DelayMeter::default(), None);
         for (index, (inbound_ms, outbound_ms, is_chunk)) in
             (50..).zip([(0, 0, false)].into_iter().chain(frames))
         {
@@ -215,9 +220,13 @@ mod tests {
                 delay_us: Some((ONE_WAY_US + outbound_ms * 1000) as u32),
                 push_limit: 0,
             };
-            meter.observe_report(index as u64 * 20_000, &report, is_chunk.then_some(10_000.0));
+            delays = Some(meter.observe_report(
+                index as u64 * 20_000,
+                &report,
+                is_chunk.then_some(10_000.0),
+            ));
         }
-        meter.get_rtt_us().unwrap() / 1000
+        (meter.get_rtt_us().unwrap() / 1000, delays.unwrap())
     }
 
     #[test]
@@ -243,11 +252,12 @@ mod tests {
     }
 
     #[test]
-    fn clock_step_does_not_change_the_round_trip() {
+    fn clock_step_changes_neither_the_queues_nor_the_round_trip() {
         for step_ms in [300, -300] {
             // The first outbound sample was measured before the step.
             let frames = [(-step_ms, 0, false), (-step_ms, step_ms, false)];
-            assert_eq!(measure_rtt_ms(frames), 10);
+            let (rtt_ms, delays) = measure_delays(frames);
+            assert_eq!((rtt_ms, delays.inbound_us, delays.outbound_us), (10, 0, Some(0)));
         }
     }
 

@@ -303,7 +303,7 @@ fn reply_clock_catches_up_once_chunks_have_stopped_and_a_frame_did_not_wait() {
 }
 
 #[test]
-fn longer_path_is_reported_until_it_ends_and_lowers_no_rate() {
+fn longer_path_is_reported_until_it_ends_and_restores_the_rate() {
     let mut fixture = Fixture::new();
     let peer = fixture.peers[0];
     assert_eq!(fixture.links[peer].take_path_change(), None);
@@ -318,9 +318,47 @@ fn longer_path_is_reported_until_it_ends_and_lowers_no_rate() {
             }
             fixture.links.adjust_rates(fixture.now, true, &fixture.timing);
         }
-        fixture.run_download(0, 0, [0]);
+        let sent_at_us = (fixture.now - one_way_us - 500) as u32;
+        let report = LinkReport { sent_at_us, delay_us: None, push_limit: 0 };
+        fixture.links.record_receive(fixture.now, peer, CHUNK_LEN, &fixture.timing);
+        fixture.links.receive_report(fixture.now, peer, &report, &fixture.timing);
+        assert_eq!(fixture.get_downlink_mbit(), 1000);
         assert_eq!(fixture.links[peer].get_rtt_us(), 2 * one_way_us);
         assert_eq!(fixture.links[peer].take_path_change(), Some(is_lengthened));
         assert_eq!(fixture.links[peer].take_path_change(), None);
+    }
+}
+
+#[test]
+fn distant_peers_do_not_hide_the_queue_of_a_slow_downlink() {
+    let mut fixture = Fixture::new();
+    let distant_peers = fixture.peers.split_off(4);
+    for &peer in &distant_peers {
+        fixture.links.add_link(0, peer, PublicKey([0; 32]));
+        fixture.links.record_receive(fixture.now, peer, MIB as usize, &fixture.timing);
+    }
+    for queue_ms in [0; 10].into_iter().chain([50; 4]) {
+        let sent_at_us = fixture.now as u32 - 80_000 - queue_ms * 1000;
+        let report = LinkReport { sent_at_us, delay_us: Some(80_000), push_limit: 0 };
+        for &peer in &distant_peers {
+            fixture.links.record_receive(fixture.now, peer, 100, &fixture.timing);
+            fixture.links.receive_report(fixture.now, peer, &report, &fixture.timing);
+        }
+        fixture.run_download(4, CHUNK_LEN, [queue_ms.into()]);
+    }
+    assert!(fixture.links.is_downlink_congested());
+}
+
+#[test]
+fn slow_link_sends_no_padding() {
+    for is_slow in [false, true] {
+        let mut fixture = Fixture::new();
+        let peer = fixture.peers[0];
+        fixture.links[peer].allow_padding();
+        fixture.links[peer].receive_padding_request(20_000);
+        if is_slow {
+            fixture.congest_downlink();
+        }
+        assert_eq!(fixture.links.take_padding_frame(|_| false).is_none(), is_slow);
     }
 }

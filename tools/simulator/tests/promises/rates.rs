@@ -2,7 +2,7 @@
 
 use crate::check_scenario;
 
-/// The policer needs 1,070 ms for a block. Without a reaction to its loss, each takes about 1,310.
+/// The policer needs 1,070 ms for a block. Without a reaction to its loss, each takes 1,400 or more.
 #[test]
 fn producer_behind_a_policer_sends_at_its_rate() {
     let report = check_scenario(
@@ -18,4 +18,18 @@ fn producer_behind_a_policer_sends_at_its_rate() {
     for block in &report.blocks[1..] {
         assert!((1070.0..1290.0).contains(&block.last_node_ms.unwrap()), "{block:?}");
     }
+}
+
+/// Each further 60 MiB takes 53 ms on the link, and about 35 ms in the publish call. At 4 Gbit/s,
+/// the link alone would take 133 ms.
+#[test]
+fn links_of_ten_gigabits_are_filled() {
+    let report = check_scenario(
+        "seed = 1
+        chain = { block_count = 3, witness_kib = [61440, 61440, 30720], producer_indexes = [0] }
+        groups = [{ region = 'eu', node_count = 12, uplink_mbit = 10000, downlink_mbit = 10000, core_count = 8 }]
+        links = [{ between = ['eu', 'eu'], rtt_ms = 2 }]",
+    );
+    let [large_ms, small_ms] = [1, 2].map(|index| report.blocks[index].last_node_ms.unwrap());
+    assert!(2.0 * (large_ms - small_ms) < 133.0, "{large_ms} ms against {small_ms}");
 }
