@@ -31,7 +31,7 @@ and kept one request open at each. C hid the queue of a slow link, after which e
 
 ## Result
 
-Simulated, on seeds 11 to 14, which no rule was tuned on. The new side also had the first rules for [starved nodes](README.md), which affect the rows with steal time.
+Simulated, on seeds 11 to 14, which no rule was tuned on. The new side also had the first rules for [starved nodes](starved-nodes.md), which affect the rows with steal time.
 
 | Scenario | Old | New |
 |---|--:|--:|
@@ -48,7 +48,17 @@ Simulated, on seeds 11 to 14, which no rule was tuned on. The new side also had 
 
 One machine, real processes in network namespaces, in s. The new side also has the other changes of its release.
 
-REAL_TABLE
+| Case | Old | New |
+|---|---|---|
+| A policer at 500 Mbit/s and 100 ms: late blocks of seven, in each run | 2, 3, 7 | **2**, 0, 0 |
+| The same: the third to the seventh block | 1.40 to 1.80 | 1.28 to 1.33 |
+| A receiver behind `tbf` at 10 Mbit/s, 1 MiB: first block; worst later one | 1.50; 1.08 | 1.23; 0.98 |
+| The same at 200 Mbit/s, 24 MiB: worst block | 1.08 | 1.07 |
+| The producer behind 200 Mbit/s, 24 MiB | 1.16 | 1.10 |
+| A receiver's round trip goes from 2 to 92 ms: that block; the next | 1.16; 0.79 | 0.96; 0.88 |
+| A receiver has a CPU quota of 12% of a core | 0.86 | 0.83 |
+
+All but the policer's rows are one run of five blocks, on a busy machine.
 
 ## Each rule alone
 
@@ -60,7 +70,7 @@ REAL_TABLE
 | That limit ends with the download | 10 Mbit/s: four of six runs late, against none of eight. The node answers at 1 Gbit/s, and the next block's requests wait |
 | A delay in both directions need not recur | 70% of the nodes at 200 Mbit/s: 830 → 951, and 1,670 with a tolerance of an eighth. Two full queues can be equal by chance |
 | No rule for a delay in both directions, which stands for a step in one | 881 → 1,707, and 885 in the next block |
-| A constant factor of 1 or 2 instead of `window_factor` | Busy hosts: 1,125 and 1,039, against 1,086. With 2, see the backlog below |
+| A constant factor of 1 or 2 instead of `window_factor` | Busy hosts: 1,125 and 1,039, against 1,086. With batches of four, 1,093 and 1,069. But 2 leaves more requests at a faulty peer: `attacks/neighbors-trickle-late` took 1,796, and 1,333 with 1. Only a starved node keeps it |
 
 ## What failed
 
@@ -70,12 +80,15 @@ REAL_TABLE
   BBR ignores such samples too. The rate is now remembered only after four periods with a busy pacer.
 - **Padding from a slow node.** Its peers took its full queue for a longer path, and asked for padding, behind which its requests waited. A slow node now sends none.
 - **`window_factor` also kept a backlog fair,** because only the nodes that lagged widened their windows. With a constant factor and batches of four, the sixth block of `hosts/97/load-520-ms` took 1,478.
-  A factor of 1 gave 1,350, single requests 1,339, and both 1,202, so both apply while two live witnesses are incomplete. A window of twice the size gave 1,338, and a factor that follows the offered chunks 1,602.
+  A factor of 1 gave 1,350, single requests 1,339, and both 1,202, so a node stops batching once two live downloads overlap, until all have ended. The worst block then takes 2,028. A window of twice the size gave 1,338, and a factor that follows the offered chunks 1,602.
 
 ## What remains
 
 - **[Bug 222](bugs/bug-222-link-falls-to-half-a-megabit.md).** The node requests a chunk while a scattered copy is on its way, and two copies miss the deadline. Not stalling behind any inbound queue gave 4,829 against 4,938.
 - **[Bug 32](bugs/bug-032-delay-step-lowers-rate.md).** The block at a large step still waits for TCP's windows.
+  On paths that began with CUBIC it is slower than before: 2,404 for the step from 2 to 92 ms (eight seeds), because frames wait in the small windows and their delay recurs late.
+  A tolerance of a fiftieth, which the tables above had, gave 2,654. Real processes do not show this.
+- Behind a policer, the first block or two can still be late.
 - **[Bug 77](bugs/bug-077-mixed-rates-and-adversaries.md).** The slowest node's floor is 1,481, and `load/uneven-links` takes 1,555.
 - **[Bug 118](bugs/bug-118-late-above-link-rate.md).** No rate is lowered there: the uplinks are full.
 - The restarts of BBR and `drain_kernel_queue` stay. They concern the kernel's behavior, and not the estimate.

@@ -43,7 +43,7 @@ impl DelayFloor {
     }
 
     fn matches(&self, delay_us: u64) -> bool {
-        self.delay_us.abs_diff(delay_us) < MILLISECOND_US + self.delay_us / 50
+        self.delay_us.abs_diff(delay_us) < MILLISECOND_US + self.delay_us / 16
     }
 
     /// Returns true if both floors have recurred at the same delay, and are `duration_us` old.
