@@ -76,6 +76,8 @@ The late blocks of the first row are the third and later replacements, without p
 A second connection in a row that stalls within its first 3 s, with no failed dial in between, makes the next dial use segments of 1,200 bytes. The dialer logs that, and `status` warns
 while such a connection is open. With a roster of five, the first block failed, the second took 2.1 s, and the next eight under 0.1 s.
 
+- Outages of 1.7 s that were 1.5 s apart fail no dial, and were taken for such a path in 2 of 4 runs. A stall now counts only if the loss of large packets explains it: not if the connection
+  fell silent after it had received a chunk or padding, nor if it retransmitted without having sent any.
 - `tcp_mtu_probing` also works, but is a setting of the host, and of the sender's.
 - Small segments for every replacement would cost a fifth more packets for good, and six times as many with jumbo frames.
 - A wrong guess: that a black hole shows as a stall in one direction. Padding is sent both ways.
@@ -109,4 +111,5 @@ Replacing such a connection would delete this rule too, but a queue looks the sa
 
 - A firewall that forgets a connection, and passes a new one at once, costs 2 s and a handshake from that moment.
 - A replacement starts with a small window. Its padding takes about seven round trips, and without chunks in between, an identity's budget pays for 14 MiB.
+- A connection with small segments keeps them, and its warning, until it ends: also after the path is repaired, or if two outages in a row each hit its first large frames.
 - If only a node of 0.4.0 can dial, it keeps its own rules.

@@ -55,6 +55,9 @@ pub(crate) struct Connection {
     reads_paused_until: Timestamp,
     /// This node has dialed it with small segments.
     pub uses_small_segments: bool,
+    /// A chunk or padding has arrived, or was sent. Only those need large packets.
+    pub has_received_bulk: bool,
+    pub has_sent_bulk: bool,
 }
 
 impl Connection {
@@ -68,6 +71,8 @@ impl Connection {
             served_at: now,
             reads_paused_until: 0,
             uses_small_segments: false,
+            has_received_bulk: false,
+            has_sent_bulk: false,
         }
     }
 
@@ -122,6 +127,13 @@ impl Connection {
     /// Returns true if the connection has worked for long enough to have carried a large frame.
     pub fn has_proved_path(&self) -> bool {
         self.health.get_progress_time() >= self.connected_at + FIRST_LARGE_FRAME_US
+    }
+
+    /// Returns true if the loss of large packets alone explains the stall. In an outage, small
+    /// frames need retransmissions too, and a connection that has received large ones falls silent.
+    pub fn may_lose_large_packets(&self, now: Timestamp) -> bool {
+        let is_inbound_explained = !(self.health.is_silent(now) && self.has_received_bulk);
+        is_inbound_explained && (self.has_sent_bulk || !self.health.has_retransmitted())
     }
 
     /// Returns the end of a new pause, if the peer is in debt beyond the current pause.

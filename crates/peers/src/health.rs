@@ -19,11 +19,12 @@ pub(crate) struct Health {
     /// The last byte that arrived, or the end of a pause of the reads, which may be in the future.
     received_at: Timestamp,
     retransmitting_since: Option<Timestamp>,
+    has_retransmitted: bool,
 }
 
 impl Health {
     pub fn new(now: Timestamp) -> Self {
-        Self { received_at: now, retransmitting_since: None }
+        Self { received_at: now, retransmitting_since: None, has_retransmitted: false }
     }
 
     /// Counts no silence before `time`.
@@ -33,6 +34,7 @@ impl Health {
 
     pub fn record_sample(&mut self, now: Timestamp, sample: &SocketSample) {
         self.record_reception(now.saturating_sub(sample.receive_idle_us));
+        self.has_retransmitted |= sample.is_retransmitting;
         self.retransmitting_since =
             sample.is_retransmitting.then(|| self.retransmitting_since.unwrap_or(now));
     }
@@ -40,6 +42,14 @@ impl Health {
     /// Returns the latest time at which both directions worked.
     pub fn get_progress_time(&self) -> Timestamp {
         self.received_at.min(self.retransmitting_since.unwrap_or(Timestamp::MAX))
+    }
+
+    pub fn has_retransmitted(&self) -> bool {
+        self.has_retransmitted
+    }
+
+    pub fn is_silent(&self, now: Timestamp) -> bool {
+        now >= self.received_at + REPLACEABLE_US
     }
 
     pub fn is_broken(&self, now: Timestamp) -> bool {

@@ -98,10 +98,11 @@ impl Peers {
             } else if let Some(is_broken) = connection.update_liveness(now) {
                 let identity = connection.get_endpoint().identity;
                 self.dialer.set_connected(identity, !is_broken);
-                if !is_broken || connection.has_proved_path() {
+                let is_suspect = is_broken && connection.may_lose_large_packets(now);
+                if !is_suspect || connection.has_proved_path() {
                     self.dialer.clear_stalls(&identity);
                 }
-                if is_broken {
+                if is_suspect {
                     self.dialer.record_stall(identity);
                 }
             }
@@ -468,6 +469,14 @@ impl Peers {
     pub fn record_sample(&mut self, now: Timestamp, peer: PeerKey, sample: &SocketSample) {
         if let Some(connection) = self.connections.get_open_mut(peer) {
             connection.health.record_sample(now, sample);
+        }
+    }
+
+    /// Notes a chunk or padding that has arrived, or else was sent.
+    pub fn record_bulk_frame(&mut self, peer: PeerKey, is_received: bool) {
+        if let Some(connection) = self.connections.get_open_mut(peer) {
+            connection.has_received_bulk |= is_received;
+            connection.has_sent_bulk |= !is_received;
         }
     }
 

@@ -205,6 +205,21 @@ fn replace_connection(host: &mut Host, working_us: u64, failure_count: usize) ->
 }
 
 #[test]
+fn short_outages_in_a_row_are_not_taken_for_the_loss_of_large_packets() {
+    // Both directions stall. That fits only a connection that has sent large frames, and got none.
+    for (directions, expected) in [(&[][..], false), (&[false, true], false), (&[false], true)] {
+        let (mut host, _) = start_connected();
+        let results = [(); 4].map(|()| {
+            let peer = host.peers.find_identity(&get_identity(1)).unwrap();
+            directions.iter().for_each(|it| host.peers.record_bulk_frame(peer, *it));
+            set_retransmitting(&mut host, peer, true);
+            replace_connection(&mut host, 0, 0)
+        });
+        assert_eq!(results, [false, expected, expected, expected], "{directions:?}");
+    }
+}
+
+#[test]
 fn only_a_replacement_that_stalls_at_once_on_a_reachable_path_leads_to_small_segments() {
     for (working_s, failure_count, expected) in [(1, 0, true), (4, 0, false), (1, 1, false)] {
         let (mut host, _) = start_connected();

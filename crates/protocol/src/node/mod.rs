@@ -202,6 +202,9 @@ impl<S: ChunkScheme> Node<S> {
         let len = get_frame_len::<S>(&message);
         self.counters.frames_received += 1;
         self.peers.record_frame(now, peer);
+        if message.is_bulk() {
+            self.peers.record_bulk_frame(peer, true);
+        }
         if let Some(progress) = get_progress(&message) {
             self.charge_excess_bitmap(now, peer, progress);
             self.publish_watch.record_reference(progress.id);

@@ -231,6 +231,9 @@ impl<S: ChunkScheme> Node<S> {
             }
             _ => {}
         }
+        if message.is_bulk() {
+            self.peers.record_bulk_frame(peer, false);
+        }
         self.counters.control_messages_sent += u64::from(!message.is_bulk());
         self.actions
             .push_back(Action::Send { connection: self.peers.get_connection(peer), message });
