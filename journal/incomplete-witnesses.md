@@ -22,6 +22,8 @@ Simulated: 72 nodes in six regions, 60 MiB every 2 s. The second block is faulty
 | The repeated withdrawal | not run; 824, 833 | not run | under 0.3 |
 | The new scatter | 757, 752; 884, 869 | 797, 775; 872, 778 | under 0.3 |
 
+With 150 nodes and all three rules, the six blocks after a bogus one took 776 to 817 ms at every node but the faulty producer. The block before it took 763, and with the new scatter alone they took 814 to 966.
+
 The first rule alone made seed 6 worse. Its cause was not traced, since the second rule removed it.
 
 A peer of version 0.4.0 closes a connection that neither end needs as a neighbor. So a node that searches still claims to be its neighbor, and that peer's side is as before.

@@ -70,3 +70,51 @@ It then grants only the 40 chunks of push credit that a sender reserves for its 
 five times less often, and uses its offers only after 80 ms. The node itself sends no offer for a requested chunk to a peer that is ahead of it.
 
 It answers every request, so nobody waits for it or blames it. Its own witnesses, meshes and private peers are unaffected: only links between roster neighbors take part.
+
+## With the new rate controller
+
+The [controller](rate-controller.md) halves the request window while frames queue, and a starved node's always do. On 97 hosts the last nodes had stopped uploading, but waited 140 ms for replies, against 79 elsewhere.
+So a starved node keeps a window of four times `queue_us` up to its last chunk. That alone let its estimate fall to 76 Mbit/s at a delivery rate of 182, so its votes on congestion tolerate four times the delay.
+
+| The same 100 simulated nodes, with the new scatter and scheduler | Healthy | 55% | 73% | Worst |
+|---|--:|--:|--:|--:|
+| No node is starved | 786 | 1,063 | 1,706 | 3,388 |
+| The decision above | 765 | 1,063 | 1,668 | 3,493 |
+| And an inbound queue counts as late timers do (dropped) | 785 | 1,077 | 1,651 | 3,264 |
+| And long queues at its peers up to the last chunk | 767 | 1,064 | 1,618 | 3,122 |
+| And twice the window | 770 | 1,020 | 1,532 | 2,676 |
+| **And the last two, with a constant window and the tolerance (`53b8fad`)** | **771** | **1,015** | **1,511** | **2,581** |
+
+## Results
+
+**The targets are missed.** Simulated with the rules of `53b8fad`, on seeds that were not used for tuning, eight blocks each. Times are ms.
+
+| Scenario | Last node: median, worst | Late blocks | The floor's worst block | Target |
+|---|--:|--:|--:|---|
+| `busy-hosts-401`, seeds 11 to 14 | 1,268, 2,876 | 5 of 32 | 1,740 | 1,200; none late |
+| Seeds 11 and 12 alone | 1,268, 2,876 | 4 of 16 | 1,740 | |
+| The same two, if no node is ever starved | 1,443, 2,882 | 7 of 16 | 1,740 | |
+| `busy-hosts-800`, seed 11 | 1,390, 1,797 | 3 of 8 | 1,274 | none late |
+
+| Steal time, 401 hosts | Mean read | Worst | Mean floor | Host CPU per block |
+|---|--:|--:|--:|--:|
+| Under 30% | 810 | 1,074 | | 853 |
+| 30 to 50% | 902 | 1,446 | | 599 |
+| 50 to 65% | 1,046 | 1,559 | 686 | 486 |
+| 65 to 73% | 1,445 | 2,876 | 989 | 449 |
+
+Every late read is at a host with over 50% steal time. Such a host now uses 450 to 490 ms of CPU time, of which 370 are the reception and the read. In the one trace that was examined, its tunnel was busy for 70% of the time in which the host ran.
+A host with 73% has about half a core. Its mean is below the target of 2,000, and its worst read is not. Its share changes every second, and in 4 of the 36 such reads of the runs with 100 nodes even the floor was above 1,500: **no design meets the deadline there.**
+The bare relay was not simulated.
+
+**One machine**, ten relays behind links of 1 Gbit/s, 60 MiB every 2 s, eight blocks. One relay shared its core with three busy loops, and other load was not controlled. A temporary switch turned the rule off, in alternating runs.
+The build had the wider window, without the tolerance or the long queues.
+
+| Run | That relay's read: median, worst | Its late reads | Its upload per block, MiB | Its CPU time | The others' median |
+|---|--:|--:|--:|--:|--:|
+| Off | 1,625, 1,720 | 7 | 4 to 8 | 109 to 119 | 633 |
+| On | 1,318, 1,659 | 1 | 7, then 0 | 92 to 118 | 613 |
+| Off | 1,478, 1,591 | 4 | 4 to 11 | 95 to 109 | 628 |
+| On | 1,056, 1,305 | 0 | 6, then 0 | 66 to 89 | 608 |
+
+In two further pairs, other load left that relay about 2% of the core. It then never read four to seven of the eight witnesses, with either setting, and no other node was late.
