@@ -32,6 +32,7 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [dropped-limits](dropped-limits.md) | The margins that the first core's tests guarded, and today's tests do not |
 | [peers](peers.md), [handshake-admission](handshake-admission.md) | Connection slots, dial backoff and byte budgets |
 | [broken-connections](broken-connections.md) | The kernel's progress decides when a connection is replaced; small segments; clones |
+| [mass-restarts](mass-restarts.md) | A start costs the same in any roster, and a node that lacks a core adds no connections |
 | [roster-distribution](roster-distribution.md) | Signed rosters and addresses; observers |
 | [forgotten-tests](forgotten-tests.md) | Three test files that were not compiled, and the faults that they found |
 | [signer](signer.md) | One owner of the signing record; secp256k1 without a new layout |

@@ -24,7 +24,7 @@ resolved to. Reading the limits showed three ways to keep an honest peer out:
 The hint is a hash of the X25519 secret of the two identity keys. The listener computes one for each known peer, peeks at
 the ClientHello, and looks it up: no asymmetric operation precedes admission. Someone on the path can replay a hint, but can
 also drop the packets. A peer whose own allowance is empty, or that is only in an older roster, falls back to its address's.
-The limiter no longer needs DNS.
+The limiter no longer needs DNS. Since 0.5.0 it computes the hints only when a shared limit is reached: see [Mass restarts](mass-restarts.md).
 
 Before the first byte nothing identifies a client, so those sockets are in a pool that closes the oldest of the source with
 the most. The same pool holds handshakes in progress, and API connections that have not shown the token: 4,096 idle sockets

@@ -28,4 +28,5 @@ In the same conditions, three blocks of `9b6254a` missed one or two. Computing p
 **Tests**, in `crates/commitment-store/tests/rules/catch_up_delays.rs`: `idle_tick_takes_linear_time_in_the_number_of_peers`, and the expected failure
 `catch_up_takes_linear_time_in_the_number_of_peers`. They show those causes. The run itself needs 32 idle cores and depends on the wall clock.
 
-**Since 0.5.0.** With [Catch-up by segment](../catch-up-by-segment.md), a reply changes only its sender's share of the tally, and the expected failure passes. The run with 1,000 relays was not repeated.
+**Since 0.5.0.** With [Catch-up by segment](../catch-up-by-segment.md), a reply changes only its sender's share of the tally, and the expected failure passes. That did not cure the run: repeated with 1,000 relays, it still collapsed.
+[Mass restarts](../mass-restarts.md) has the feedback loops and their fixes. 600 relays on 32 EPYC cores are now on time, 800 are late after the restarts, and 1,000 exceed that machine without any fault.
