@@ -20,7 +20,7 @@ The wrong guess was that the restarts cause it. On 32 AMD EPYC virtual cores, th
 | The rate estimate took that wait for a queue | Down to 1 Mbit/s | The new rate controller |
 
 The first three were measured only together. With 250 relays on 8 cores, the first start took 4.0 s instead of 8.1, and the worst block 1,248 ms instead of 2,101 (one run each).
-With the fourth and fifth, on 5 cores, a node had 52 connections 8 s after the restarts instead of 99. A first version, with the transfers' measure of the wait, later reached 104 as well; with the timer's, 52 was the peak. Simulated, 60 nodes at 3% of the reference speed end with 22 instead of 53.
+With the fourth and fifth, on 5 cores, a node had 52 connections 8 s after the restarts instead of 99. A first version, with the transfers' measure of the wait, later reached 104 as well; with the timer's, 53 was the peak. Simulated, 60 nodes at 3% of the reference speed end with 22 instead of 53.
 
 Fewer connections alone were not enough: that run on 5 cores did not recover.
 
