@@ -92,3 +92,5 @@ All but the policer's rows are one run of five blocks, on a busy machine.
 - **[Bug 77](bugs/bug-077-mixed-rates-and-adversaries.md).** The slowest node's floor is 1,481, and `load/uneven-links` takes 1,555.
 - **[Bug 118](bugs/bug-118-late-above-link-rate.md).** No rate is lowered there: the uplinks are full.
 - The restarts of BBR and `drain_kernel_queue` stay. They concern the kernel's behavior, and not the estimate.
+- **Sweep seed 188** still has 54 late blocks in 43 of 80 runs (61 blocks with 0.4.0), so its deadline stays unchecked.
+- **Size.** The crate has 1,820 lines without tests, against 1,670 before and a goal of 1,100. The two flags of the downlink have 12 readers outside it.

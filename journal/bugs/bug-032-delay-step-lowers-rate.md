@@ -68,3 +68,7 @@ a link that has become very slow gives the same samples. Slow start then needs 1
 
 **Tests.** `short_paths_that_lengthen_do_not_delay_the_next_block` in `estimates.rs`, two tests of steps in `link/tests.rs`, and
 `lengthened_path_gets_the_congestion_control_of_a_long_one` in `crates/relay/src/transport/socket.rs`. Four expected failures in `estimates.rs` show the rest.
+
+## Later
+
+The [rate controller](../rate-controller.md) replaced `plateau.rs` and its tests, and has the current figures.
