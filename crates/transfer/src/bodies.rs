@@ -118,6 +118,14 @@ impl<S: ChunkScheme> Bodies<S> {
         needed_bytes.saturating_sub(self.capacity_bytes.max(cost_bytes + other_bytes))
     }
 
+    /// Returns the least recently used body, if several bodies together exceed the capacity.
+    pub fn find_excess_body(&self) -> Option<(&CommitmentId, &Body<S::Verified>)> {
+        if self.bodies.len() < 2 || self.used_bytes <= self.capacity_bytes {
+            return None;
+        }
+        self.bodies.iter().filter(|(_, it)| !it.is_pinned).min_by_key(|(_, it)| it.used_at)
+    }
+
     pub fn is_over_capacity(&self, commitment: &Commitment) -> bool {
         self.bodies.len() > 2
             && self.used_bytes > self.capacity_bytes.max(2 * get_cost_bytes(commitment))

@@ -110,6 +110,21 @@ impl<S: ChunkScheme> Table<S> {
         true
     }
 
+    /// Any two bodies fit, and so does a published one. This evicts the excess once the disk can serve it.
+    pub fn evict_excess_bodies(
+        &mut self,
+        now: Timestamp,
+        store: &CommitmentStore,
+        outbox: &mut Outbox<S>,
+    ) {
+        while let Some((&id, body)) = self.bodies.find_excess_body()
+            && self.bodies.is_stored(&id)
+            && self.rank_body(now, &id, body, &outbox.timing).class == Class::Unneeded
+        {
+            self.evict_body(now, id, store, outbox);
+        }
+    }
+
     /// Returns the priority at which `body` holds its memory.
     fn rank_body(
         &self,

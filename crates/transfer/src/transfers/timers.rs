@@ -88,6 +88,7 @@ impl<S: ChunkScheme> Transfers<S> {
         self.build_selection(store).query_missed(now);
         self.update_priorities(now, store);
         self.table.close_idle_transfers(now, &mut self.outbox);
+        self.table.evict_excess_bodies(now, store, &mut self.outbox);
         self.starvation.update_links(now, self.table.list_transfers(), &mut self.outbox);
         if self.next_tick_at.is_none() {
             self.run_round(now, store);
