@@ -21,6 +21,7 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [starved-nodes](starved-nodes.md) | A node that lacks CPU time and lags declines pushes, and its peers offer less |
 | [rounds](rounds.md) | Rounds of the event loop are long only in the middle of a download |
 | [transfer-units](transfer-units.md) | No larger chunks; paced offers, batched requests, and a backlog that fits the memory cache |
+| [hand-over](hand-over.md) | Reads through shared buffers; HTTP is near a bare socket; memory returns to the cache's size |
 | [io-threads](io-threads.md) | Reads and writes are jobs that move to other threads under load; the own TLS record layer stays |
 | [busy-hosts](busy-hosts.md) | The queue at each peer and the size of requests follow the request window |
 | [wire-protocol-3](wire-protocol-3.md) | Permanent base frames, and extensions per connection |

@@ -62,6 +62,8 @@ That is 12% of the receiver's CPU time and of the last read, above the bar of 10
 validator from 31 to 25, because a copy between two cold buffers takes 11.5 there. Non-temporal stores took 7 to 9 in a microbenchmark. They were not
 built: the reader would then hash from memory, which costs about the same 3.
 
+At 1 Gbit/s, a later build's API thread fell from 25.7 to 16.5 and its validator from 56 to 44 (idle). That is 6% of the receiver, and 10% of both together.
+
 It costs no latency. A buffer's first use pays for its pages, and a read of 1 KiB takes as long as through the socket.
 
 ## The publish
@@ -81,6 +83,40 @@ the disk 0.5, and the signing record's fsync 1.1. On one core the time is the su
 Not built: reading from the socket straight into the pool must bypass hyper, and saves less than the 7, because the kernel's copy would then write to cold memory.
 A publish through shared memory gained 7% of the last read in a prototype, which is below the bar.
 
+## Each interface
+
+Elapsed times. The first column has the median of three runs (idle), and the others one run of three samples (busy), before the two changes below.
+
+| | 60 MiB | 37 KiB | 777 KiB | 19,000 KiB | 600 MiB |
+|---|--:|--:|--:|--:|--:|
+| **Bare socket** | 21 | 0.10 | 0.43 | 8.2 | 288 |
+| Rust client, into the caller's buffer | 32 | 0.38 | 0.72 | 10.2 | 305 |
+| Rust client, `read_all` | 28 | 0.39 | 0.50 | 6.0 | 235 |
+| Rust client, shared buffer | 9 | 0.39 | 0.45 | 4.7 | 119 |
+| Python example | 51 | 0.63 | 1.5 | 15.7 | 461 |
+| `get` to a file | 45 | 3.5 | 5.0 | 14.2 | 306 |
+| From disk, streamed | 76 | 0.23 | 1.1 | 18.4 | 544 |
+| From disk, verified before the response | 97 | 0.28 | 1.6 | 24.2 | 801 |
+| Publish until the signature | 29 | 1.5 | 1.9 | 9.0 | 242 |
+| **Bare write and fsync** | 30 | 0.5 | 1.3 | 22 | 610 |
+| Publish, Rust client | 60 | 3.3 | 5.6 | 31 | 926 |
+| `publish` | 98 | 6.4 | 10.3 | 42 | 1,482 |
+
+- **Reads from disk are the worst gap, and it remains.** Each batch is read, hashed and sent in turn, with two wake-ups of a thread. Batches of 8 chunks with an early read
+  of the next one took 66 and 87, against 76 and 97 (idle). That early read started only after the batch was sent. One that started at once (`3401a2b`), and
+  batches of 16, showed no gain on machines whose runs varied twofold. Batches of 8 stay, and were not measured alone.
+- **`publish` took 11,800 page faults**, because the allocator returned each piece of the file to the kernel. It now reuses them. For 42 MiB it had taken 29 to 90 longer than
+  the Rust client, and now at most 30 longer in four of five runs, and 64 in one (busy).
+- `read_all`, which `Session` uses, allocated each witness anew. It now reuses the last one's memory. The old version was not timed. The Python example still allocates.
+
+## The table against 0.4.0
+
+[Performance](../docs/performance.md#one-machine) has it. With HTTP at 1 Gbit/s, a receiver's 181 are the driver's 146 (155 in 0.4.0), the API thread's 26, the body writer's 4 and
+2 for the samples of the host's usage. The producer's 164 are the driver's 87 (81), the API thread's 37, 32 for hashing and the disk, and the same 2.
+
+The throughput benchmark first stored its witnesses in a tmpfs with small pages, where the body writer took 38 to 50 a block. With huge pages it takes 20, and on a disk 4.
+On the busy machine, with all three relays on 8 cores, three runs gave 331 to 623 MiB/s for 0.4.0, 693 to 1,095 with HTTP, and 654 to 1,103 with shared buffers.
+
 ## Memory
 
 | Case (busy, resident MiB of the producer and its peer) | Before | After |
@@ -92,4 +128,5 @@ A publish through shared memory gained 7% of the last read in a prototype, which
   without a use. Unmapping at once would make every block of a load just above the cache pay for its page faults.
 - **Each stored witness keeps its commitment in memory**, 1.6 KiB with its header and index entries, and the default disk cache holds 4 million small files. It now also limits their count.
   What still grows are the tombstones, 250 bytes each, which end at 131,072. With a memory cache of 8 MiB, the producer had 66 MiB after 17,000 blocks, 99 after 153,000, and 100 after 170,000.
-- **A last chunk was never pooled**, so it came on top of a pool that already had the cache's size. Witnesses of 127 KiB reached 503 MiB after 10,000 blocks. A chunk of 32 KiB or more now takes a slot.
+- **A last chunk was never pooled**, so it came on top of a pool that already had the cache's size. Witnesses of 127 KiB reached 503 MiB after 10,000 blocks. A chunk of 32 KiB or more now takes a slot,
+  and they reach 377. The worst size is now 95 KiB, with 433.
