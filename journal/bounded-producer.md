@@ -57,6 +57,7 @@ A network of 60 relays of 0.4.0 and 60 new ones, with two producers of each, del
 | **A second push,** to three nodes within the region | 400 nodes: 835, 949, 806 → 777, 870, 777. 1,000 nodes: 919, 939 → 910, 904, and 873, 874 with six. At 100 nodes it costs 30 and 6% of duplicates, so the count follows the region's size |
 | The second push for the last 200 chunks only | 872, 907, 865: worse than none |
 | No second push at a sentry | One with two private nodes: 1,346, 1,362 → 1,325, 1,330 |
+| No pacing of a sentry's offers to near neighbors | The same test on later code: 1,396, 1,338 → 1,335, 1,327. It is one of four variants that were tried on the failing tests' own seeds, so part of the gain may be chance. Its peers serve such a sentry last, as a withholder; without that rule it took 1,316 |
 | Twice the first window toward the sample | Nothing. **Removed** |
 | Dials after 16 failures (600 nodes, 30 MiB, every peer fails) | Pause 1,993 → 651; false claims 6,887 → 604; dropping 8,274 → 1,073. The two columns also differ by other commits |
 | 24 recipients for a small witness | A very slow producer with 96 nodes against 24: 1.32 → 1.10 times the mean read. With 16, duplicates were 5.4% |
@@ -84,7 +85,8 @@ Worst block, measured with the new [rate controller](rate-controller.md) and the
 | The same at 3,000 nodes, two blocks of 1,072 and 1,053 | | **1.69** | 1.25 |
 | `targets/busy-producers-1000`*: late reads at hosts under 25% steal time | 3,716 | 0 | 0 |
 | `targets/every-second-3000`, cut to three blocks with the crash in the second | never | 1,036 | 1,250 |
-| `targets/aimed-pause-800`, two blocks; `aimed-drop-800` | 971; not run | 1,139; 1,110 | 1,500 |
+| 800 nodes, all peers of the producer pause: the case of the plain cap; `targets/aimed-pause-800` | 971; not run | 1,139; 961 | 1,500 |
+| `targets/aimed-drop-800` | | 1,110 | 1,500 |
 | `attacks/producer-region-withholds`; `neighbors-trickle-late`, one block | | 1,256; 1,399 | 1,500 |
 | The corpus, seeds 500 to 503, at most 400 nodes: no faults; 20% hostile | | 818; 1,120 | 850; 1,200 |
 | …20% failing | | **1,065** | 1,050 |
