@@ -611,18 +611,20 @@ fn peers_that_dial_one_after_the_other_do_not_prolong_catch_up() {
     }
 }
 
-/// Returns the CPU time of a restart and catch-up of a node with `peer_count` ready peers.
-fn measure_catch_up(peer_count: usize) -> Duration {
-    let links = Vec::from_iter((1..=peer_count).map(|peer| (0, peer)));
-    let mut network = Network::configure(peer_count + 1, &links).start();
-    (0..5).map(|_| measure_cpu_time(|| _ = network.restart_node(0))).min().unwrap()
-}
-
+/// The speed of a shared core varies, so the two sizes are measured in pairs.
 #[test]
 fn catch_up_takes_linear_time_in_the_number_of_peers() {
-    let [short_duration, long_duration] = [15, 240].map(measure_catch_up);
-    assert!(
-        long_duration < 32 * short_duration,
-        "catch-up takes more than linear time: 15 peers take {short_duration:?}, and 240 peers take {long_duration:?}"
-    );
+    let mut networks = [15, 240].map(|peer_count| {
+        let links = Vec::from_iter((1..=peer_count).map(|peer| (0, peer)));
+        Network::configure(peer_count + 1, &links).start()
+    });
+    let mut ratios: [f64; 11] = std::array::from_fn(|_| {
+        let [short_duration, long_duration] = networks
+            .each_mut()
+            .map(|it| (0..3).map(|_| measure_cpu_time(|| _ = it.restart_node(0))).min().unwrap());
+        long_duration.div_duration_f64(short_duration)
+    });
+    ratios.sort_by(f64::total_cmp);
+    let ratio = ratios[ratios.len() / 2];
+    assert!(ratio < 32.0, "catch-up with 240 peers takes {ratio:.1} times as long as with 15");
 }
