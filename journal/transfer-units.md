@@ -79,6 +79,19 @@ A block then takes 83 ms, which is the event loop's capacity. The limit is each 
 at 1.6 times their capacity still finish blocks out of order. None of these variants changed that. Their 16 blocks took 19.2 s with 1.11 copies. With all other changes
 to the core up to this entry they take 17.1 s with 1.06, where a single block takes 1.1 s.
 
+**That limit does not hold in every run.** With 24 blocks, the worst read is about 680 for most seeds. For others, nodes evict a body that a validator has yet to read,
+the next block stalls for 500 ms, and the worst read is 1,500 to 4,100. Why they need a fifth body's memory is not known; a peer without push credit may request a witness that is held back.
+
+| Variant, with the later request rules for a backlog | Seeds with a late block | The test's case |
+|---|--:|---|
+| None | 2 of 8, twice | late |
+| **Twice the request queue in a backlog on a link that is faster than an event loop (kept)** | 3 of 16 | on time |
+| That, and batches of 4 | 3 of 24 | late |
+| Such a link counts as late timers do for starvation | 5 of 24 | late |
+| Waiting for 80% of the peers | 1 of 8 | on time |
+
+These rates cannot be told apart. The kept variant restores the queue that this case had before, and is no fix: `overload.rs` passes, but another change of timing can make it fail.
+
 **A backlog beyond the producer's own memory is not fixed.** On an otherwise idle machine with 32 AMD EPYC cores, three alternating runs of the commits before and after
 this entry's changes, other than the scheduler's sets and the lookups:
 
