@@ -41,6 +41,9 @@ The runs without faults have 8 blocks, those with faults 10, the mesh and the se
 - **The last node without faults is a host that loses about half of its time or more to steal time.** The rule for starved nodes works as designed: most of them sent under 0.1 copies. That was expected to bring them in before the bare relay's last node, and it did in two of three pairs.
 - **A wait for a core still lowers the rate estimates,** to no less than half of the configured rate.
 
+**Not measured.** Later commits widened a starved node's request window, shortened the request queues and changed the scatter's repeats. Every run also began within seconds of
+a start, when a node still has [about a third more neighbors](mass-restarts.md) than later. A network that has run for over a minute may be slower.
+
 ## Where the time went
 
 The first run of `new`, from `witness-testnet breakdown`.

@@ -109,6 +109,10 @@ read, and each host's CPU and steal time over the whole run, were recorded. So t
 of their cores to steal time, and one of them was last in six of the eight blocks. The floor is that of the reference network. The four producers' own reads,
 which the test delays by 1.2 s, are left out; the data does not mark them, so they were recognized by that delay.
 
+## Several hosts: 97, with the bounded scatter
+
+[That series](hosts-97.md#where-the-time-went) has the table. The last tenth of the nodes lost half of their CPU time to other virtual machines.
+
 ## Simulated, 800 nodes
 
 Version 0.5.0 before any work on speed: six regions, 2 cores and 1 Gbit/s each, eight blocks from four producers, no faults, one seed. The floor is the witness at the link's rate
