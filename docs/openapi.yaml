@@ -585,6 +585,8 @@ components:
               uplink_mbit: { type: integer, minimum: 1, maximum: 1000000 }
               producers: { type: array, items: { $ref: "#/components/schemas/Producer" } }
               private_peer_count: { type: integer, minimum: 0, maximum: 4294967295 }
+              name: { type: string, minLength: 1, maxLength: 64, description: "For display. At most 64 bytes, without control characters." }
+              archive: { type: boolean, description: The node fetches and keeps every witness. }
 
     Header:
       type: object

@@ -70,6 +70,8 @@ impl Fixture {
             uplink_mbit: 1000,
             producers: Vec::new(),
             private_peer_count: 0,
+            name: None,
+            is_archive: false,
         });
         let roster = Arc::new(Roster { version: 1, nodes: nodes.collect(), ..Roster::default() });
         let mut signed_roster = Roster { version: 2, ..Roster::clone(&roster) };

@@ -19,6 +19,7 @@ pub const UPLINK_MBIT_MAX: u32 = 1_000_000;
 pub const DEFAULT_DEADLINE_MS: u32 = 1500;
 pub const DEADLINE_MS_RANGE: RangeInclusive<u32> = 100..=600_000;
 pub const REGION_LEN_MAX: usize = 64;
+pub const NAME_LEN_MAX: usize = 64;
 /// The longest DNS name, a colon and a port. A longer address is refused.
 pub const ADDRESS_LEN_MAX: usize = 253 + 1 + 5;
 

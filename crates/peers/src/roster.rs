@@ -44,6 +44,12 @@ pub struct RosterNode {
     /// Informational: a sentry's load is measured, not planned.
     #[serde(default)]
     pub private_peer_count: u32,
+    /// The operator's name for this node, for display. It need not be unique.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
+    /// The node fetches and keeps every witness, and others query it for old ones.
+    #[serde(default, rename = "archive", skip_serializing_if = "std::ops::Not::not")]
+    pub is_archive: bool,
 }
 
 /// What is derived from a roster, computed once for all nodes that share it. A clone is empty,
@@ -82,6 +88,8 @@ pub enum RosterError {
     InvalidIdentity(PublicKey),
     #[error("region of node {0} must have 1 to {REGION_LEN_MAX} bytes and no control character")]
     InvalidRegion(PublicKey),
+    #[error("name of node {0} must have 1 to {NAME_LEN_MAX} bytes and no control character")]
+    InvalidName(PublicKey),
     #[error("uplink_mbit of node {identity} is {uplink_mbit}; it must be 1 to {UPLINK_MBIT_MAX}")]
     Uplink { identity: PublicKey, uplink_mbit: u32 },
     #[error("max_witness_mib is {0}; it must be 1 to {WITNESS_MIB_MAX}")]
@@ -137,6 +145,17 @@ pub fn is_valid_address(address: &str) -> bool {
     normalize_address(address).is_some()
 }
 
+/// Also refuses Unicode's line separators and directional controls, which change the layout of the
+/// text that follows `name`.
+fn is_valid_name(name: &str) -> bool {
+    let is_control = |character: char| {
+        character.is_control()
+            || matches!(character, '\u{61c}' | '\u{200e}' | '\u{200f}')
+            || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+    };
+    (1..=NAME_LEN_MAX).contains(&name.len()) && !name.contains(is_control)
+}
+
 impl Roster {
     pub fn validate(&self) -> Result<(), RosterError> {
         if !(1..=ROSTER_NODES_MAX).contains(&self.nodes.len()) {
@@ -172,6 +191,9 @@ impl Roster {
             }
             if !(1..=REGION_LEN_MAX).contains(&region.len()) || region.contains(char::is_control) {
                 return Err(RosterError::InvalidRegion(identity));
+            }
+            if node.name.as_deref().is_some_and(|name| !is_valid_name(name)) {
+                return Err(RosterError::InvalidName(identity));
             }
             if !(1..=UPLINK_MBIT_MAX).contains(&uplink_mbit) {
                 return Err(RosterError::Uplink { identity, uplink_mbit });

@@ -41,6 +41,8 @@ fn start_node(witness_root: Hash) -> (Node<Blake3Chunks>, Vec<CommitmentId>) {
         uplink_mbit: 1000,
         producers: Vec::new(),
         private_peer_count: 0,
+        name: None,
+        is_archive: false,
     });
     let config = NodeConfig {
         chain_id,

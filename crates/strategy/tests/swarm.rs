@@ -25,6 +25,8 @@ fn build_roster(region_sizes: &[usize]) -> Roster {
         uplink_mbit: 1000,
         producers: Vec::new(),
         private_peer_count: 0,
+        name: None,
+        is_archive: false,
     };
     Roster { version: 1, nodes: regions.enumerate().map(build_node).collect(), ..Roster::default() }
 }

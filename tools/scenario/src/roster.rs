@@ -47,6 +47,8 @@ impl Plan {
                 .map(|producer| keys.producers[producer])
                 .collect(),
             private_peer_count: node.private_peers.len() as u32,
+            name: None,
+            is_archive: false,
         };
         let is_listed =
             |node: &&Node| !node.is_private && !self.is_omitted(node.index, roster_index);

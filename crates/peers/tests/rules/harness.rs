@@ -28,6 +28,8 @@ pub fn build_roster(
         uplink_mbit: 1000,
         producers: Vec::new(),
         private_peer_count: 0,
+        name: None,
+        is_archive: false,
     };
     let nodes = indexes.into_iter().map(build_node).collect();
     Roster { version, effective_height, nodes, ..Roster::default() }

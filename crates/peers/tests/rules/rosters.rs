@@ -182,3 +182,25 @@ fn validation_names_each_bad_value() {
     assert!(get_error(&|it| it.max_witness_mib = Some(0)).contains("max_witness_mib is 0"));
     assert!(get_error(&|it| it.nodes.clear()).contains("has 0 nodes"));
 }
+
+#[test]
+fn name_and_archive_are_signed_only_if_present() {
+    let mut roster = build_roster(1, 0, 0..1);
+    let get_content = |roster: &Roster| String::from_utf8(roster.clone().get_content().0.into());
+    assert!(get_content(&roster).unwrap().ends_with(r#""private_peer_count":0}]}"#));
+    (roster.nodes[0].name, roster.nodes[0].is_archive) = (Some("Zürich 1".into()), true);
+    let content = get_content(&roster).unwrap();
+    assert!(content.ends_with(r#":0,"name":"Zürich 1","archive":true}]}"#), "{content}");
+    assert_eq!(serde_json::from_str::<Roster>(&content).unwrap(), roster);
+    assert_eq!(roster.validate(), Ok(()));
+}
+
+#[test]
+fn name_is_bounded_text_without_control_characters() {
+    let mut roster = build_roster(1, 0, 0..1);
+    for name in ["", "a\nb", "\u{1b}[2J", "\u{9b}2J", "a\u{202e}b", "a\u{2028}b", &"é".repeat(33)]
+    {
+        roster.nodes[0].name = Some(name.into());
+        assert_eq!(roster.validate(), Err(RosterError::InvalidName(get_identity(0))), "{name:?}");
+    }
+}

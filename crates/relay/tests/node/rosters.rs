@@ -20,6 +20,8 @@ fn build_roster(network: &Network, version: u64, indexes: &[usize]) -> Roster {
         uplink_mbit: 1000,
         producers: Vec::new(),
         private_peer_count: 0,
+        name: None,
+        is_archive: false,
     };
     Roster { version, nodes: indexes.iter().map(build_node).collect(), ..Roster::default() }
 }

@@ -46,6 +46,8 @@ async fn keeps_schedule_roster_finality_evidence_and_witness_after_sigkill() {
         uplink_mbit: 1000,
         producers: Vec::new(),
         private_peer_count: 0,
+        name: None,
+        is_archive: false,
     }];
     let roster = Roster { version: 4, nodes, ..Roster::default() };
     node.client.put_roster(&roster).await.unwrap();

@@ -43,6 +43,8 @@ fn build_roster(version: u64, node_count: usize, signers: &[usize]) -> Roster {
         uplink_mbit: 1000,
         producers: Vec::new(),
         private_peer_count: 0,
+        name: None,
+        is_archive: false,
     };
     let nodes = (0..node_count).map(build_node).collect();
     let mut roster = Roster { version, nodes, ..Roster::default() };

@@ -75,6 +75,8 @@ impl Network {
             uplink_mbit: 1000,
             producers: vec![get_producer_key(node).get_public_key()],
             private_peer_count: 0,
+            name: None,
+            is_archive: false,
         });
         Arc::new(Roster { version, nodes: nodes.collect(), ..Roster::default() })
     }
