@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use witness_protocol::{ChainError, ScheduleError};
+use witness_api_types::{ChainError, ScheduleError};
 
 use crate::types::{ErrorBody, WitnessState};
 

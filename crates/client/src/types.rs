@@ -1,12 +1,12 @@
 //! Request and response bodies of the validator API. The server uses the same types.
 
 use serde::{Deserialize, Serialize};
-pub use witness_commitment::{Announcement, ChainId, Commitment, Hash, PublicKey};
-pub use witness_protocol::{
+pub use witness_api_types::{
     Activity, ChainView, Counters, Evidence, Flow, Header, HostUsage, Offense, PeerInfo,
     PostedHeader, Roster, RosterNode, ScheduleUpdate, Timeline, Timestamp, Turn, Verdict,
     VersionedTurn, WaitingFor, Waits, WitnessState,
 };
+pub use witness_commitment::{Announcement, ChainId, Commitment, Hash, PublicKey};
 
 /// The response header that identifies one run of a relay process.
 pub const INSTANCE_HEADER: &str = "relay-instance";
@@ -169,7 +169,7 @@ pub struct FinalizedBody {
 }
 
 /// The body of `PUT /v1/commitments/{block}`.
-pub type PinBody = witness_protocol::Pin;
+pub type PinBody = witness_api_types::Pin;
 
 /// The body of `POST /v1/witnesses/{block}/verdict`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

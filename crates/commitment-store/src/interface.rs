@@ -2,14 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
 use witness_commitment::{
     ChainId, Commitment, CommitmentId, Hash, PublicKey, VerifiedAnnouncement,
 };
 use witness_primitives::PeerKey;
 use witness_wire::{LookupReply, LookupRequest, Message, SyncReply, SyncRequest};
 
-use crate::{BlockId, CommitmentKey, Equivocation, Evidence, Header, StoreRecord};
+use crate::{BlockId, CommitmentKey, Equivocation, Evidence, StoreRecord, WitnessState};
 
 #[derive(Clone, Debug)]
 pub struct StoreConfig {
@@ -22,37 +21,6 @@ pub struct StoreConfig {
     /// first. Then those with neither a header nor a body expire. If none is left, new commitments
     /// are refused. As many removed choices keep a tombstone.
     pub commitment_count_max: usize,
-}
-
-/// One item of `POST /v1/headers`: a [`Header`], and the root of its witness if the validator knows it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct PostedHeader {
-    pub height: u64,
-    pub block_hash: Hash,
-    pub producer: PublicKey,
-    /// From the chain, or from an earlier read. `None` keeps the root of an earlier post.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub witness_root: Option<Hash>,
-}
-
-impl PostedHeader {
-    pub fn new(
-        Header { height, block_hash, producer }: Header,
-        witness_root: Option<Hash>,
-    ) -> Self {
-        Self { height, block_hash, producer, witness_root }
-    }
-
-    pub fn get_header(&self) -> Header {
-        Header { height: self.height, block_hash: self.block_hash, producer: self.producer }
-    }
-}
-
-impl From<Header> for PostedHeader {
-    fn from(header: Header) -> Self {
-        Self::new(header, None)
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -215,54 +183,6 @@ pub enum Relevance {
     Old,
 }
 
-/// The result of the validator's execution of a block with its witness.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Verdict {
-    Valid,
-    Invalid,
-    Error,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum WitnessState {
-    AwaitingCommitment,
-    AwaitingSchedule,
-    AwaitingHeader,
-    Downloading,
-    Available,
-    Unavailable,
-    HeaderMismatch,
-    Descheduled,
-    Equivocated,
-    Pruned,
-}
-
-impl WitnessState {
-    /// Returns true if this state ends a wait without a witness.
-    pub fn is_terminal(self) -> bool {
-        matches!(self, Self::HeaderMismatch | Self::Descheduled | Self::Equivocated | Self::Pruned)
-    }
-}
-
-impl std::fmt::Display for WitnessState {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        self.serialize(formatter)
-    }
-}
-
-/// What keeps a node from being ready.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum WaitingFor {
-    Schedule,
-    /// The validator has stated a higher `roster_version` than that of the latest roster, or has yet
-    /// to send its view to a node with a restored store.
-    Roster,
-    Peers,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PublishError {
     #[error("the node has not caught up")]
@@ -290,23 +210,6 @@ pub struct PublishTarget {
     pub tombstone_digest: Option<[u8; 24]>,
     /// The root that the block's header states. If present, no other root may be signed.
     pub header_root: Option<Hash>,
-}
-
-/// The side of an equivocation that the validator selects.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Pin {
-    pub witness_root: Hash,
-    /// Required where both sides have `witness_root`.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub witness_len: Option<u64>,
-}
-
-impl Pin {
-    pub(crate) fn matches_commitment(&self, commitment: &Commitment) -> bool {
-        self.witness_root == commitment.witness_root
-            && self.witness_len.is_none_or(|len| len == commitment.witness_len)
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

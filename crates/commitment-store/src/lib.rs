@@ -21,8 +21,6 @@
 #![forbid(unsafe_code)]
 
 mod chain;
-mod chain_view;
-mod evidence;
 mod evidence_log;
 mod height_set;
 mod heights;
@@ -32,7 +30,6 @@ pub mod limits;
 mod lookups;
 mod quota;
 mod record;
-mod schedule;
 mod schedule_heights;
 mod store;
 mod sync;
@@ -40,11 +37,13 @@ mod table;
 mod tombstones;
 mod unscheduled;
 
-pub use chain_view::{ChainError, ChainView};
-pub use evidence::{Evidence, Offense, ProofError, verify_equivocation};
 pub use interface::*;
 pub use record::{CommitmentKey, Restored, StoreRecord};
-pub use schedule::{Schedule, ScheduleError, ScheduleUpdate, Turn};
 pub use store::CommitmentStore;
 pub use tombstones::TombstoneBatch;
-pub use witness_wire::{BlockId, Equivocation, Header, VersionedTurn};
+pub use witness_api_types::{
+    ChainError, ChainView, Equivocation, Evidence, Header, Offense, Pin, PostedHeader, ProofError,
+    Schedule, ScheduleError, ScheduleUpdate, Turn, Verdict, VersionedTurn, WaitingFor,
+    WitnessState, verify_equivocation,
+};
+pub use witness_wire::BlockId;

@@ -1,14 +1,12 @@
 //! Every bound on the store's memory and traffic, with the behavior at the limit.
 
+pub use witness_api_types::limits::{COMMITMENTS_MAX, SCHEDULE_TURNS_MAX};
 use witness_commitment::Announcement;
 use witness_primitives::{KIB, MIB, SECOND_US};
 use witness_wire::FRAME_LEN_MAX;
 
 use crate::height_set::HEIGHT_RANGES_MAX;
 
-/// Four months of three-minute turns. Beyond it, the oldest past turns without a commitment are
-/// removed. If those are too few, the update is refused.
-pub const SCHEDULE_TURNS_MAX: usize = 65_536;
 /// Announcements that wait for the schedule. Beyond it, the oldest one of the sender with the most
 /// is removed, and left to reconciliation.
 pub const UNSCHEDULED_ANNOUNCEMENTS_MAX: usize = 4096;
@@ -17,8 +15,6 @@ pub const UNSCHEDULED_ANNOUNCEMENTS_MAX: usize = 4096;
 pub const BLOCKS_PER_HEIGHT_MAX: usize = 4;
 /// The same at a sentry without fresh headers, whose private peers have no other source.
 pub const SENTRY_BLOCKS_PER_HEIGHT_MAX: usize = 1024;
-/// The default of `StoreConfig::commitment_count_max`: three days of blocks without finality.
-pub const COMMITMENTS_MAX: usize = 131_072;
 /// The highest restored commitments, which a start verifies. Lower ones are verified at their first
 /// use, or else at the following rate, which takes 3 ms of each 50 ms.
 pub const START_VERIFICATIONS_MAX: usize = 64;

@@ -4,16 +4,25 @@ use crate::height_set::HeightSet;
 use crate::heights::Heights;
 use crate::{BlockId, Schedule, VersionedTurn};
 
-impl Schedule {
+pub(crate) trait ScheduleHeights {
     /// Returns the turns that have one of `heights`.
-    pub(crate) fn get_turns_within(&self, heights: Heights) -> &[VersionedTurn] {
+    fn get_turns_within(&self, heights: Heights) -> &[VersionedTurn];
+    /// Returns the heights of `turns` that this schedule gives to the same producer.
+    fn find_matching_heights(&self, turns: &[VersionedTurn]) -> HeightSet;
+    /// Returns the highest block up to `block` whose height is scheduled.
+    fn find_last_scheduled_block(&self, block: BlockId) -> Option<BlockId>;
+    /// Returns the smallest range that holds every scheduled height whose producer differs from `previous`.
+    fn find_changed_heights(&self, previous: &Self) -> Option<Heights>;
+}
+
+impl ScheduleHeights for Schedule {
+    fn get_turns_within(&self, heights: Heights) -> &[VersionedTurn] {
         let turns = self.get_turns();
         let turns = &turns[..turns.partition_point(|turn| turn.first_height <= heights.last)];
         &turns[turns.partition_point(|turn| turn.last_height < heights.first)..]
     }
 
-    /// Returns the heights of `turns` that this schedule gives to the same producer.
-    pub(crate) fn find_matching_heights(&self, turns: &[VersionedTurn]) -> HeightSet {
+    fn find_matching_heights(&self, turns: &[VersionedTurn]) -> HeightSet {
         let list_matches = |&VersionedTurn { first_height, last_height, producer, .. }| {
             (self.get_turns_within(Heights::new(first_height, last_height)).iter())
                 .filter(move |own| own.producer == producer)
@@ -24,9 +33,18 @@ impl Schedule {
         turns.iter().flat_map(list_matches).collect()
     }
 
-    /// Returns the highest block up to `block` whose height is scheduled.
-    pub(crate) fn find_last_scheduled_block(&self, block: BlockId) -> Option<BlockId> {
+    fn find_last_scheduled_block(&self, block: BlockId) -> Option<BlockId> {
         let turn = self.get_turns_within(Heights::new(0, block.height)).last()?;
         Some(block.min(BlockId::build_last(turn.last_height)))
+    }
+
+    fn find_changed_heights(&self, previous: &Self) -> Option<Heights> {
+        let mut changed = self.get_turns().iter().filter(|turn| {
+            !previous.find_turn(turn.first_height).is_some_and(|old| {
+                old.producer == turn.producer && old.last_height >= turn.last_height
+            })
+        });
+        let first = changed.next()?;
+        Some(Heights::new(first.first_height, changed.next_back().unwrap_or(first).last_height))
     }
 }

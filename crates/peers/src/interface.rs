@@ -2,11 +2,10 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use witness_commitment::PublicKey;
 use witness_primitives::{ConnectionId, PeerKey, Timestamp};
 
-use crate::{Roster, StoredRosters};
+use crate::{PeerRole, Roster, StoredRosters};
 
 /// A peer that is always connected and admitted.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,17 +29,6 @@ pub struct PeersConfig {
     pub max_witness_bytes: u64,
     /// Seeds the choice of connections to evict. It must be unpredictable in production.
     pub seed: [u8; 32],
-}
-
-/// Why an identity is admitted. It does not change during a connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum PeerRole {
-    Configured,
-    Private,
-    Roster,
-    /// Gets spare capacity only, and no credit.
-    Observer,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -23,19 +23,18 @@ mod interface;
 mod limits;
 mod observer_queue;
 mod peers;
-mod roster;
 mod rosters;
 mod stored_addresses;
 
-pub use interface::{
-    CloseReason, Output, PeerAddress, PeerCounters, PeerRole, PeerSummary, PeersConfig,
-};
+pub use interface::{CloseReason, Output, PeerAddress, PeerCounters, PeerSummary, PeersConfig};
 pub use limits::{
     ADDRESS_LEN_MAX, CONTROL_BURST_BYTES, CONTROL_BYTES_PER_S, DEADLINE_MS_RANGE,
     DEFAULT_DEADLINE_MS, DEFAULT_MAX_WITNESS_BYTES, INBOUND_CONNECTIONS_MAX, PENDING_ROSTERS_MAX,
     ROSTER_NODES_MAX, ROSTER_SIGNATURES_MAX, UPLINK_MBIT_MAX, WITNESS_MIB_MAX,
 };
 pub use peers::Peers;
-pub use roster::{IndexCache, Roster, RosterError, RosterNode, is_valid_address};
 pub use rosters::{Rosters, StoredRosters, WitnessLimitMap};
 pub use stored_addresses::{AdvertisedAddress, StoredAddresses, StoredAnnouncement};
+pub use witness_api_types::{
+    IndexCache, PeerRole, Roster, RosterError, RosterNode, is_valid_address,
+};

@@ -3,7 +3,9 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use witness_commitment::{ChainId, Commitment, CommitmentId, PublicKey, VerifiedAnnouncement};
+use witness_commitment::{
+    ChainId, Commitment, CommitmentId, Hash, PublicKey, VerifiedAnnouncement,
+};
 use witness_wire::Extensions;
 
 use crate::{
@@ -225,4 +227,14 @@ pub enum ReadResult<V> {
     Stored,
     /// The chunk is not deliverable in this state. Wait for `ChunksReadable` or `StateChanged`.
     Pending(WitnessState),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RosterReport {
+    /// The roster that applies to the next block. A higher version may be pending.
+    pub active_version: Option<u64>,
+    pub latest_hash: Option<Hash>,
+    /// The chain view's `roster_version`, if catch-up has to wait for that roster.
+    pub missing_version: Option<u64>,
+    pub agreement: crate::RosterAgreement,
 }

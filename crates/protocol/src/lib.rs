@@ -21,7 +21,6 @@ mod interface;
 mod node;
 mod publish_watch;
 mod record;
-mod report;
 mod timelines;
 mod topology;
 mod wait_meter;
@@ -29,7 +28,7 @@ mod wait_meter;
 pub use interface::*;
 pub use node::Node;
 pub use record::{Record, StoredState};
-pub use report::*;
+pub use witness_api_types::report::*;
 pub use witness_commitment_store::{
     BlockId, ChainError, ChainView, CommitmentKey, Equivocation, Evidence, Header, Offense, Pin,
     PinError, PostedHeader, ProofError, PublishError, PublishTarget, RootConflict, Schedule,

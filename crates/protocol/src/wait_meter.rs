@@ -49,9 +49,9 @@ impl WaitMeter {
         let paced_us = pacer_totals_us.map(|(total, previous)| total.saturating_sub(previous));
         self.upload_carry_us += paced_us.max().unwrap_or(0);
         let Activity { upload, download, .. } = activity;
-        upload.record_estimate(previous.link.uplink_mbit);
+        record_estimate(upload, previous.link.uplink_mbit);
         let waits = &mut upload.waits;
-        let idle_us = waits.add_busy_time(elapsed_us, node.overdue_us, &mut self.upload_carry_us);
+        let idle_us = add_busy_time(waits, elapsed_us, node.overdue_us, &mut self.upload_carry_us);
         match state.is_servable {
             true => {
                 split_time(idle_us, state.blocked_share, &mut waits.socket_us, &mut waits.peers_us)
@@ -65,9 +65,10 @@ impl WaitMeter {
         let byte_count =
             node.counters.chunk_bytes_received - previous.counters.chunk_bytes_received;
         self.download_carry_us += (byte_count as f64 * previous.link.download_byte_us) as u64;
-        download.record_estimate(previous.link.downlink_mbit);
+        record_estimate(download, previous.link.downlink_mbit);
         let waits = &mut download.waits;
-        let idle_us = waits.add_busy_time(elapsed_us, node.overdue_us, &mut self.download_carry_us);
+        let idle_us =
+            add_busy_time(waits, elapsed_us, node.overdue_us, &mut self.download_carry_us);
         let offered_us = if state.has_memory { &mut waits.peers_us } else { &mut waits.memory_us };
         split_time(idle_us, state.offered_share, offered_us, &mut waits.offers_us);
     }
@@ -80,39 +81,22 @@ fn split_time(duration_us: u64, share: f64, share_us: &mut u64, rest_us: &mut u6
     *rest_us += duration_us - part_us;
 }
 
-impl Flow {
-    fn record_estimate(&mut self, mbit: f64) {
-        let mbit = (mbit.round() as u64).max(1);
-        let is_first = self.estimate_max_mbit == 0;
-        self.estimate_min_mbit = if is_first { mbit } else { self.estimate_min_mbit.min(mbit) };
-        self.estimate_max_mbit = self.estimate_max_mbit.max(mbit);
-    }
+fn record_estimate(flow: &mut Flow, mbit: f64) {
+    let mbit = (mbit.round() as u64).max(1);
+    let is_first = flow.estimate_max_mbit == 0;
+    flow.estimate_min_mbit = if is_first { mbit } else { flow.estimate_min_mbit.min(mbit) };
+    flow.estimate_max_mbit = flow.estimate_max_mbit.max(mbit);
 }
 
-impl Waits {
-    /// Counts the overdue and the paced part of an interval, and returns its rest. The link also
-    /// carries bytes while the event loop is late, so the whole interval reduces `carry_us`.
-    fn add_busy_time(&mut self, elapsed_us: u64, overdue_us: u64, carry_us: &mut u64) -> u64 {
-        let core_us = overdue_us.min(elapsed_us);
-        let pacer_us = (*carry_us).min(elapsed_us - core_us);
-        *carry_us = carry_us.saturating_sub(elapsed_us);
-        self.core_us += core_us;
-        self.pacer_us += pacer_us;
-        elapsed_us - core_us - pacer_us
-    }
-
-    /// Returns each cause's name, which is its field's without `_us`, and its time.
-    pub fn list_causes(&self) -> [(&'static str, u64); 7] {
-        [
-            ("pacer", self.pacer_us),
-            ("socket", self.socket_us),
-            ("offers", self.offers_us),
-            ("peers", self.peers_us),
-            ("core", self.core_us),
-            ("disk", self.disk_us),
-            ("memory", self.memory_us),
-        ]
-    }
+/// Counts the overdue and the paced part of an interval, and returns its rest. The link also
+/// carries bytes while the event loop is late, so the whole interval reduces `carry_us`.
+fn add_busy_time(waits: &mut Waits, elapsed_us: u64, overdue_us: u64, carry_us: &mut u64) -> u64 {
+    let core_us = overdue_us.min(elapsed_us);
+    let pacer_us = (*carry_us).min(elapsed_us - core_us);
+    *carry_us = carry_us.saturating_sub(elapsed_us);
+    waits.core_us += core_us;
+    waits.pacer_us += pacer_us;
+    elapsed_us - core_us - pacer_us
 }
 
 #[cfg(test)]

@@ -2,32 +2,12 @@
 //! chain view and headers from a private peer that it trusts.
 
 use bytes::{Buf, Bytes};
-use serde::{Deserialize, Serialize};
-use witness_commitment::{Hash, PublicKey};
+pub use witness_api_types::{Header, VersionedTurn};
 
 use crate::DecodeError;
 use crate::field::{Field, Output, impl_field};
 
-/// A header that a validator has authenticated.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Header {
-    pub height: u64,
-    pub block_hash: Hash,
-    pub producer: PublicKey,
-}
-
 impl_field!(Header { height, block_hash, producer });
-
-/// A range of heights with the highest schedule version that covers it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct VersionedTurn {
-    pub first_height: u64,
-    pub last_height: u64,
-    pub producer: PublicKey,
-    pub version: u64,
-}
 
 impl_field!(VersionedTurn { first_height, last_height, producer, version });
 

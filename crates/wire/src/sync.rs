@@ -4,17 +4,11 @@ use std::ops::RangeInclusive;
 
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
+pub use witness_api_types::Equivocation;
 use witness_commitment::{Announcement, Hash};
 
 use crate::field::{Field, Output, impl_field};
 use crate::{DecodeError, VersionedTurn};
-
-/// Two signed commitments for one block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Equivocation {
-    pub first: Announcement,
-    pub second: Announcement,
-}
 
 impl Field for Equivocation {
     fn encode_field(&self, output: &mut impl Output) {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::Stream;
 use tokio::time::{Instant, sleep};
-use witness_protocol::ChainError;
+use witness_api_types::ChainError;
 
 use self::delivery::{Delivery, Stage, Target};
 use self::event_follower::EventFollower;

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
-use witness_protocol::Schedule;
-use witness_protocol::limits::{COMMITMENTS_MAX, SCHEDULE_TURNS_MAX};
+use witness_api_types::Schedule;
+use witness_api_types::limits::{COMMITMENTS_MAX, SCHEDULE_TURNS_MAX};
 
 use super::blocks::{Block, Blocks};
 use super::delivery::Target;

@@ -8,6 +8,7 @@ use witness_primitives::Timestamp;
 use crate::chain::Chain;
 use crate::height_set::HeightSet;
 use crate::heights::Heights;
+use crate::schedule_heights::ScheduleHeights;
 use crate::sync::CatchUp;
 use crate::table::{Acceptance, Choice};
 use crate::*;

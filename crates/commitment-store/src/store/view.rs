@@ -3,6 +3,7 @@
 use witness_primitives::Timestamp;
 
 use crate::heights::Heights;
+use crate::schedule_heights::ScheduleHeights;
 use crate::*;
 
 impl CommitmentStore {

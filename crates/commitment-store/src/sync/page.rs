@@ -15,6 +15,7 @@ use super::{
 use crate::height_set::HeightSet;
 use crate::heights::Heights;
 use crate::limits::*;
+use crate::schedule_heights::ScheduleHeights;
 use crate::unscheduled::Unscheduled;
 use crate::{CommitmentKey, Equivocation};
 

@@ -10,6 +10,7 @@ use witness_primitives::{MILLISECOND_US, PeerKey, SECOND_US, Timestamp};
 use super::session::RequestKind;
 use crate::chain::Chain;
 use crate::heights::Heights;
+use crate::schedule_heights::ScheduleHeights;
 use crate::{BlockId, CommitmentKey};
 
 /// Heights that a signer's quota refused are requested again after this time.

@@ -17,6 +17,7 @@ use crate::chain::Chain;
 use crate::height_set::HeightSet;
 use crate::heights::Heights;
 use crate::limits::*;
+use crate::schedule_heights::ScheduleHeights;
 use crate::{BlockId, CommitmentKey, Offense, VersionedTurn, verify_equivocation};
 
 /// The lowest turns that a request names before the peer's fence shows which ones are needed.

@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use witness_commitment::PublicKey;
 
 use crate::VersionedTurn;
-use crate::heights::Heights;
 use crate::limits::SCHEDULE_TURNS_MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -135,7 +134,7 @@ impl Schedule {
         self.turns.last().map(|turn| turn.last_height)
     }
 
-    fn find_turn(&self, height: u64) -> Option<&VersionedTurn> {
+    pub fn find_turn(&self, height: u64) -> Option<&VersionedTurn> {
         self.list_turns_from(height).next().filter(|turn| turn.first_height <= height)
     }
 
@@ -197,7 +196,7 @@ impl Schedule {
     }
 
     /// Removes the oldest turns for which `is_unused` holds, until `SCHEDULE_TURNS_MAX` are left.
-    pub(crate) fn remove_excess_turns(
+    pub fn remove_excess_turns(
         &mut self,
         is_unused: impl Fn(&VersionedTurn) -> bool,
     ) -> Result<(), ScheduleError> {
@@ -224,21 +223,10 @@ impl Schedule {
 
     /// Returns the parts of this schedule that override `added`: they have a higher version and
     /// another producer.
-    pub(crate) fn list_overriding_turns(&self, added: &Self) -> Vec<VersionedTurn> {
+    pub fn list_overriding_turns(&self, added: &Self) -> Vec<VersionedTurn> {
         let list_overlaps = |turn: VersionedTurn| {
             self.list_differing_turns(turn).filter(move |own| own.version > turn.version)
         };
         added.turns.iter().copied().flat_map(list_overlaps).collect()
-    }
-
-    /// Returns the smallest range that holds every scheduled height whose producer differs from `previous`.
-    pub(crate) fn find_changed_heights(&self, previous: &Self) -> Option<Heights> {
-        let mut changed = self.turns.iter().filter(|turn| {
-            !previous.find_turn(turn.first_height).is_some_and(|old| {
-                old.producer == turn.producer && old.last_height >= turn.last_height
-            })
-        });
-        let first = changed.next()?;
-        Some(Heights::new(first.first_height, changed.next_back().unwrap_or(first).last_height))
     }
 }

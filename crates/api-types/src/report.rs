@@ -50,16 +50,6 @@ pub struct NodeStatus {
     pub uplink_estimate_mbit: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct RosterReport {
-    /// The roster that applies to the next block. A higher version may be pending.
-    pub active_version: Option<u64>,
-    pub latest_hash: Option<Hash>,
-    /// The chain view's `roster_version`, if catch-up has to wait for that roster.
-    pub missing_version: Option<u64>,
-    pub agreement: crate::RosterAgreement,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerInfo {
     pub identity: PublicKey,
@@ -166,6 +156,21 @@ pub struct Waits {
     pub offers_us: u64,
     /// Upload: no peer requested or accepted a chunk. Download: offered chunks had not arrived.
     pub peers_us: u64,
+}
+
+impl Waits {
+    /// Returns each cause's name, which is its field's without `_us`, and its time.
+    pub fn list_causes(&self) -> [(&'static str, u64); 7] {
+        [
+            ("pacer", self.pacer_us),
+            ("socket", self.socket_us),
+            ("offers", self.offers_us),
+            ("peers", self.peers_us),
+            ("core", self.core_us),
+            ("disk", self.disk_us),
+            ("memory", self.memory_us),
+        ]
+    }
 }
 
 /// What the kernel reports for a period that encloses a block's transfer. Only a driver knows it.

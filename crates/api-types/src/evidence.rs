@@ -3,7 +3,12 @@
 use serde::{Deserialize, Serialize};
 use witness_commitment::{Announcement, ChainId, PublicKey, SignatureError, VerifiedAnnouncement};
 
-use crate::{CommitmentKey, Equivocation};
+/// Two signed commitments for one block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Equivocation {
+    pub first: Announcement,
+    pub second: Announcement,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Evidence {
@@ -69,7 +74,8 @@ pub fn verify_equivocation(
     proof: &Equivocation,
     chain_id: &ChainId,
 ) -> Result<[VerifiedAnnouncement; 2], ProofError> {
-    if CommitmentKey::from(proof) != CommitmentKey::from(&proof.second.commitment) {
+    let get_key = |Announcement { commitment: it, .. }| (it.height, it.block_hash, it.producer);
+    if get_key(proof.first) != get_key(proof.second) {
         return Err(ProofError::DifferentBlocks);
     }
     if proof.first.commitment == proof.second.commitment {
