@@ -1,4 +1,4 @@
-//! Ed25519 signatures over rosters and addresses, which are valid for one kind and one chain.
+//! Ed25519 signatures over rosters, addresses and summaries, which are valid for one kind and one chain.
 
 use ed25519_dalek::VerifyingKey;
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,8 @@ pub enum DocumentKind {
     Roster,
     /// A node's address, signed by its identity.
     Address,
+    /// A node's summary of its recent blocks, signed by its identity.
+    Summary,
 }
 
 impl DocumentKind {
@@ -22,6 +24,7 @@ impl DocumentKind {
         let domain_tag: &[u8] = match self {
             Self::Roster => b"witness-relay roster",
             Self::Address => b"witness-relay address",
+            Self::Summary => b"witness-relay summary",
         };
         let chain_id = chain_id.as_str().as_bytes();
         [domain_tag, &[Self::VERSION, chain_id.len() as u8], chain_id, payload].concat()

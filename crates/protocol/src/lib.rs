@@ -28,6 +28,7 @@ mod wait_meter;
 pub use interface::*;
 pub use node::Node;
 pub use record::{Record, StoredState};
+pub use timelines::RecentBlock;
 pub use witness_api_types::report::*;
 pub use witness_commitment_store::{
     BlockId, ChainError, ChainView, CommitmentKey, Equivocation, Evidence, Header, Offense, Pin,

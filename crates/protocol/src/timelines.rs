@@ -1,6 +1,6 @@
 //! When each step of the recent witnesses happened. Nothing here feeds a decision.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use witness_commitment::{CHUNK_LEN, Commitment, CommitmentId, PublicKey};
 use witness_primitives::{MILLISECOND_US, SECOND_US};
@@ -20,6 +20,16 @@ const STALLS_MAX: usize = 32;
 const SAMPLE_INTERVAL_US: u64 = 4 * MILLISECOND_US;
 /// A driver's timer may be this late on an idle host: it has a resolution of 1 ms.
 const TIMER_TOLERANCE_US: u64 = 2 * MILLISECOND_US;
+
+/// A block that a node knows of by its announcement, or else only by its header.
+#[derive(Clone, Copy, Debug)]
+pub struct RecentBlock {
+    pub header: Header,
+    /// `None` without an announcement.
+    pub witness_len: Option<u64>,
+    /// When the announcement arrived, or else the header.
+    pub seen_at: Timestamp,
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Timelines {
@@ -201,6 +211,32 @@ impl Timelines {
                 self.meters.insert(id, (WaitMeter::new(node, transfer), ChunkSet::default()));
             }
         }
+    }
+
+    pub fn get_first_height(&self) -> Option<u64> {
+        self.timelines.keys().next().map(|id| id.height)
+    }
+
+    /// Returns the blocks that have a recent header or a timeline, in ascending order. At a height
+    /// with a header, it omits the blocks without one.
+    pub fn list_recent_blocks(&self) -> Vec<RecentBlock> {
+        let describe_header = |&(header, header_at): &(Header, Timestamp)| {
+            let block = BlockId { height: header.height, block_hash: header.block_hash };
+            (block, RecentBlock { header, witness_len: None, seen_at: header_at })
+        };
+        let mut blocks: BTreeMap<_, _> = self.headers.iter().map(describe_header).collect();
+        let header_heights: BTreeSet<_> = blocks.keys().map(|block| block.height).collect();
+        for timeline in self.timelines.values() {
+            let Timeline { height, block_hash, producer, witness_len, announced_at, .. } =
+                *timeline;
+            let (block, header) =
+                (BlockId { height, block_hash }, Header { height, block_hash, producer });
+            if blocks.contains_key(&block) || !header_heights.contains(&height) {
+                let witness_len = Some(witness_len);
+                blocks.insert(block, RecentBlock { header, witness_len, seen_at: announced_at });
+            }
+        }
+        blocks.into_values().collect()
     }
 
     pub fn list_timelines(&self, height: u64) -> Vec<Timeline> {

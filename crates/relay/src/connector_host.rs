@@ -6,7 +6,7 @@ use std::sync::Arc;
 use witness_commitment::PublicKey;
 use witness_protocol::wire::PROTOCOL_VERSION;
 use witness_protocol::{Event, Roster, Timestamp};
-use witness_transport::{Connection, ConnectorHost, Endpoint};
+use witness_transport::{Connection, ConnectorHost, Endpoint, Session};
 
 use crate::config::{Config, ConfigFiles};
 use crate::driver_handle::{Command, DriverHandle};
@@ -15,6 +15,7 @@ use crate::engine_handle::EngineHandle;
 pub(crate) struct RelayConnectorHost {
     pub(crate) engine: Arc<EngineHandle>,
     pub(crate) driver: DriverHandle,
+    pub(crate) query_sessions: tokio::sync::mpsc::Sender<Session>,
 }
 
 impl ConnectorHost for RelayConnectorHost {
@@ -39,6 +40,11 @@ impl ConnectorHost for RelayConnectorHost {
 
     fn report_failed_dial(&self, identity: PublicKey) {
         self.engine.submit_event(Event::DialFailed { identity });
+    }
+
+    fn add_query_session(&self, session: Session) {
+        // A full queue closes the session.
+        let _ = self.query_sessions.try_send(session);
     }
 }
 

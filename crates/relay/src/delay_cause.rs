@@ -20,43 +20,80 @@ pub fn list_delay_causes(body: &TimelineBody) -> Vec<String> {
     summary
 }
 
-/// Names the largest part of a long download, or of a producer's long first copy.
-fn describe_transfer_wait(timeline: &Timeline) -> Option<String> {
-    let activity = timeline.activity.filter(|it| it.duration_us >= NOTABLE_WAIT_US)?;
-    let is_upload = timeline.is_published_here();
-    let (name, link, flow) = match is_upload {
-        true => ("first copy", "uplink", activity.upload),
-        false => ("download", "downlink", activity.download),
-    };
-    let (cause, wait_us) = flow.waits.list_causes().into_iter().max_by_key(|(_, us)| *us)?;
-    let explanation = match cause {
-        "pacer" => format!("the {link} was busy at its estimate of {}", format_estimate(&flow)),
-        "socket" => "TCP took no more bytes for the peers".into(),
-        "offers" => "no peer offered the missing chunks; see the producer's timeline".into(),
-        "peers" if is_upload => "no peer accepted or requested a chunk".into(),
-        "peers" => "offered chunks had not arrived".into(),
-        "core" => "the event loop was late".into(),
-        "disk" => "the commitment was not on disk".into(),
-        _ => "other witnesses occupied the memory cache".into(),
-    };
-    let wait = format_microseconds(wait_us);
-    Some(format!("The {name} waited longest for {cause}, {wait}: {explanation}."))
+/// Returns the producer's upload, or another node's download.
+pub(crate) fn find_main_flow(timeline: &Timeline) -> Option<Flow> {
+    timeline.activity.map(|it| if timeline.is_published_here() { it.upload } else { it.download })
 }
 
-/// Names each way in which the host has withheld a core for a tenth of a long transfer.
-fn describe_host_wait(body: &TimelineBody) -> Option<String> {
-    let host = body.host.filter(|it| it.duration_us >= NOTABLE_WAIT_US)?;
+fn find_longest_wait(flow: &Flow) -> Option<(&'static str, u64)> {
+    flow.waits.list_causes().into_iter().max_by_key(|(_, wait_us)| *wait_us)
+}
+
+/// Lists each way in which the host has withheld a core for a tenth of a long transfer.
+fn list_host_waits(body: &TimelineBody) -> Vec<(&'static str, u64)> {
+    let Some(host) = body.host.filter(|it| it.duration_us >= NOTABLE_WAIT_US) else {
+        return Vec::new();
+    };
     let waits = [
-        ("the cgroup's CPU quota", host.throttled_us),
-        ("the run queue", host.run_queue_us),
-        ("steal time", Some(host.steal_us)),
+        ("cpu_quota", host.throttled_us),
+        ("run_queue", host.run_queue_us),
+        ("steal", Some(host.steal_us)),
     ];
-    let waits: Vec<_> = (waits.into_iter())
-        .filter_map(|(name, wait_us)| {
-            Some((name, wait_us.filter(|us| *us >= host.duration_us / 10)?))
-        })
-        .map(|(name, wait_us)| format!("{} to {name}", format_microseconds(wait_us)))
-        .collect();
+    (waits.into_iter())
+        .filter_map(|(cause, us)| Some((cause, us.filter(|us| *us >= host.duration_us / 10)?)))
+        .collect()
+}
+
+/// Returns the longest wait of the transfer, and the longest one that the host has caused.
+pub(crate) fn list_longest_waits(body: &TimelineBody) -> Vec<(&'static str, u64)> {
+    let timeline = &body.timeline;
+    let ended_at = timeline.get_end_time().unwrap_or(Timestamp::MAX);
+    let pauses = body.pauses.iter().filter(|pause| pause.started_at < ended_at);
+    let mut host_waits = list_host_waits(body);
+    host_waits.push(("pause", pauses.map(|pause| pause.duration_us).sum()));
+    let host_wait = host_waits.into_iter().max_by_key(|(_, wait_us)| *wait_us);
+    let transfer_wait = find_main_flow(timeline).as_ref().and_then(find_longest_wait);
+    transfer_wait.into_iter().chain(host_wait).filter(|(_, wait_us)| *wait_us > 0).collect()
+}
+
+/// Says what a wait for `cause` means. `estimate` is the formatted rate of the link.
+pub(crate) fn explain_cause(cause: &str, is_upload: bool, estimate: &str) -> String {
+    let link = if is_upload { "uplink" } else { "downlink" };
+    match cause {
+        "pacer" => return format!("the {link} was busy at its estimate of {estimate}"),
+        "socket" => "TCP took no more bytes for the peers",
+        "offers" => "no peer offered the missing chunks",
+        "peers" if is_upload => "no peer accepted or requested a chunk",
+        "peers" => "offered chunks had not arrived",
+        "core" => "the event loop was late",
+        "disk" => "the commitment was not on disk",
+        "memory" => "other witnesses occupied the memory cache",
+        "cpu_quota" => "the cgroup's CPU quota",
+        "run_queue" => "the run queue",
+        "steal" => "steal time",
+        "pause" => "the relay did not run",
+        _ => "this release does not know that cause",
+    }
+    .to_owned()
+}
+
+/// Names the largest part of a long download, or of a producer's long first copy.
+fn describe_transfer_wait(timeline: &Timeline) -> Option<String> {
+    timeline.activity.filter(|it| it.duration_us >= NOTABLE_WAIT_US)?;
+    let (flow, is_upload) = (find_main_flow(timeline)?, timeline.is_published_here());
+    let (cause, wait_us) = find_longest_wait(&flow)?;
+    let name = if is_upload { "first copy" } else { "download" };
+    let explanation = explain_cause(cause, is_upload, &format_estimate(&flow));
+    let advice = if cause == "offers" { "; see the producer's timeline" } else { "" };
+    let wait = format_microseconds(wait_us);
+    Some(format!("The {name} waited longest for {cause}, {wait}: {explanation}{advice}."))
+}
+
+fn describe_host_wait(body: &TimelineBody) -> Option<String> {
+    let describe_wait = |(cause, wait_us)| {
+        format!("{} to {}", format_microseconds(wait_us), explain_cause(cause, false, ""))
+    };
+    let waits: Vec<_> = list_host_waits(body).into_iter().map(describe_wait).collect();
     (!waits.is_empty()).then(|| format!("This relay lost {}.", waits.join(", and ")))
 }
 

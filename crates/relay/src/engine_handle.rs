@@ -35,6 +35,10 @@ impl Clock {
         offset_us / 1000 * 1000
     }
 
+    pub(crate) fn get_start_time(&self) -> Timestamp {
+        self.start_time
+    }
+
     pub(crate) fn get_uptime_s(&self) -> u64 {
         self.started_at.elapsed().as_secs()
     }

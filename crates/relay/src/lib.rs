@@ -16,6 +16,7 @@ pub mod keys;
 pub mod logging;
 pub mod metrics;
 mod panics;
+pub mod query;
 mod reload;
 mod runtime;
 pub mod signer;

@@ -3,7 +3,7 @@
 //! | Thread | Job |
 //! |---|---|
 //! | the caller's | async runtime: API, signals |
-//! | `connector` | async runtime: dials and handshakes |
+//! | `connector` | async runtime: dials, handshakes and query sessions |
 //! | `lookup`, on demand | one host name's resolution |
 //! | `log` | standard error |
 //! | `driver` | peer sockets and the core's actions |
@@ -33,7 +33,7 @@ use witness_protocol::{
     Blake3Chunks, Engine, Event, ExchangeConfig, Node, NodeConfig, PeerAddress, Record,
     StoreRecord, WaitingFor,
 };
-use witness_transport::Connector;
+use witness_transport::{Connector, Session};
 
 use crate::api::{self, EventLog, Waiters};
 use crate::config::{Config, ConfigFiles};
@@ -44,6 +44,7 @@ use crate::driver_handle::{Command, DriverHandle};
 use crate::engine_handle::{Clock, EngineHandle};
 use crate::logging::flush_log;
 use crate::metrics::Metrics;
+use crate::query;
 use crate::reload::{ConfigLoader, reload_on_signal};
 use crate::signer::Signers;
 use crate::sockets::listen_on;
@@ -122,8 +123,10 @@ async fn run_node(
 
     // Loading can take many seconds, and an exit at any point of it loses nothing.
     let opened_config = config.clone();
-    let opening =
-        tokio::task::spawn_blocking(move || open_relay(&opened_config, wrapper, connector_runtime));
+    let (session_sender, query_sessions) = mpsc::channel(query::QUEUED_SESSIONS_MAX);
+    let opening = tokio::task::spawn_blocking(move || {
+        open_relay(&opened_config, wrapper, connector_runtime, session_sender)
+    });
     let (relay, driver, record_store) = tokio::select! {
         opened = opening => opened??,
         _ = terminate.recv() => return Ok(()),
@@ -133,6 +136,8 @@ async fn run_node(
     let listen = |address| listen_on("network.listen_address", address, bind);
     relay.connector.start_tasks(config.network.listen_address.as_ref().map(listen).transpose()?);
     let api = api::start_servers(&config, relay.clone())?;
+    let queries = query::serve_queries(query_sessions, relay.clone(), api.clone());
+    relay.connector.get_runtime().spawn(queries);
     tokio::spawn(reload_on_signal(hangup, config.clone(), load_config, api));
     tokio::spawn(warn_until_ready(relay.clone()));
 
@@ -233,6 +238,7 @@ fn open_relay(
     config: &Config,
     wrapper: Option<EngineWrapper>,
     connector_runtime: Handle,
+    query_sessions: mpsc::Sender<Session>,
 ) -> Result<(Arc<Relay>, Driver, RecordStore)> {
     let files = config.read_files()?;
     let Storage { record_store, records, body_cache, signing_records, stored } =
@@ -248,6 +254,7 @@ fn open_relay(
     info!(%identity, chain_id = %config.chain_id, version = crate::VERSION, commit = crate::COMMIT, "starting");
     start_warnings.iter().for_each(|warning| warn!("{warning}"));
 
+    let identity_key = files.identity_key.clone();
     let clock = Clock::start();
     let node = Node::new(
         clock.get_time(),
@@ -265,7 +272,7 @@ fn open_relay(
     let relay = Arc::new(Relay {
         connector: Arc::new(Connector::new(
             endpoint,
-            RelayConnectorHost { engine: engine.clone(), driver: driver.clone() },
+            RelayConnectorHost { engine: engine.clone(), driver: driver.clone(), query_sessions },
             connector_runtime,
         )),
         records,
@@ -278,6 +285,7 @@ fn open_relay(
         host_samples: Arc::default(),
         engine,
         driver,
+        identity_key,
         signers,
         metrics,
         network_config: config.network.clone(),

@@ -21,6 +21,7 @@ pub(crate) struct Relay {
     pub(crate) connector: Arc<Connector<RelayConnectorHost>>,
     pub(crate) records: RecordQueue,
     pub(crate) body_queue: BodyQueue,
+    pub(crate) identity_key: witness_commitment::SecretKey,
     pub(crate) signers: Signers,
     pub(crate) waiters: Waiters,
     pub(crate) events: EventLog,

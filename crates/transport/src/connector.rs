@@ -53,6 +53,9 @@ pub trait ConnectorHost: Send + Sync + 'static {
     ) -> impl Future<Output = ()> + Send;
 
     fn report_failed_dial(&self, identity: PublicKey);
+
+    /// Takes an inbound query session of any identity. By default, it is closed.
+    fn add_query_session(&self, _session: Session) {}
 }
 
 /// Dials and accepts peers for a [`ConnectorHost`].
@@ -95,6 +98,16 @@ impl<Host: ConnectorHost> Connector<Host> {
             self.runtime.spawn(self.clone().accept_peers(listener));
         }
         self.runtime.spawn(self.clone().refresh_names());
+    }
+
+    /// Returns the endpoint, for dials that the host does not get.
+    pub fn get_endpoint(&self) -> &Endpoint {
+        &self.endpoint
+    }
+
+    /// Returns the runtime of the connector's tasks.
+    pub fn get_runtime(&self) -> &Handle {
+        &self.runtime
     }
 
     /// The host adds what happens to a connection after its handshake.
@@ -201,6 +214,10 @@ impl<Host: ConnectorHost> Connector<Host> {
         is_outbound: bool,
     ) -> Result<(), HandshakeError> {
         let session = session?;
+        if session.is_query {
+            self.host.add_query_session(session);
+            return Ok(());
+        }
         let identity = session.identity;
         debug!(%identity, address = %session.address, rtt = ?session.rtt, is_outbound, "connected");
         let connection = Box::new(Connection::from_session(session)?);

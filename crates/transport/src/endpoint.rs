@@ -2,7 +2,8 @@
 //!
 //! The hello, `witness-relay/VERSION/CHAIN_ID`, is the ALPN protocol name, so agreeing on it costs no
 //! round trip. Sides that differ agree on [`MISMATCH_PROTOCOL`] instead, send each other their hello
-//! for the log, and close.
+//! for the log, and close. The dialer of a query session offers `witness-relay-query/VERSION/CHAIN_ID`
+//! in place of its hello.
 
 use std::io;
 use std::net::SocketAddr;
@@ -66,6 +67,15 @@ pub enum HandshakeError {
     )]
     #[allow(missing_docs, reason = "the message describes the fields")]
     Mismatch { identity: PublicKey, local: String, remote: String },
+    /// The node has proved its identity, protocol version and chain ID, but has no query sessions.
+    #[error("the node runs release 0.4.0 or an earlier one, which answers no queries")]
+    QueriesUnsupported,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum DialKind {
+    Peer { uses_small_segments: bool },
+    Query,
 }
 
 impl HandshakeError {
@@ -79,7 +89,9 @@ impl HandshakeError {
 pub struct Endpoint {
     identity: PublicKey,
     hello: String,
+    query_protocol: Vec<u8>,
     connector: TlsConnector,
+    query_connector: TlsConnector,
     acceptor: TlsAcceptor,
     socket_options: SocketOptions,
     private_peers: Vec<PublicKey>,
@@ -97,12 +109,20 @@ impl Endpoint {
     ) -> io::Result<Self> {
         let hello = format!("witness-relay/{protocol_version}/{chain_id}");
         let protocols = vec![hello.clone().into_bytes(), MISMATCH_PROTOCOL.to_vec()];
-        let (client, server) =
+        let (client, mut server) =
             tls::build_configs(identity_key, protocols).map_err(io::Error::other)?;
+        let query_protocol =
+            Vec::from(format!("witness-relay-query/{protocol_version}/{chain_id}"));
+        // rustls selects the server's first name that the client offers.
+        server.alpn_protocols.insert(1, query_protocol.clone());
+        let mut query_client = client.clone();
+        query_client.alpn_protocols[0] = query_protocol.clone();
         Ok(Self {
             identity: identity_key.get_public_key(),
             hello,
+            query_protocol,
             connector: TlsConnector(client),
+            query_connector: TlsConnector(query_client),
             acceptor: TlsAcceptor(server),
             socket_options: SocketOptions::probe(congestion_control)?,
             private_peers: Vec::new(),
@@ -140,6 +160,15 @@ impl Endpoint {
         self.dial_with_segments(address, expected, false).await
     }
 
+    /// Like [`Self::dial`], for a session that the node does not treat as a peer's connection.
+    pub async fn dial_query(
+        &self,
+        address: &str,
+        expected: PublicKey,
+    ) -> Result<Session, HandshakeError> {
+        self.dial_name(address, expected, DialKind::Query).await
+    }
+
     /// With `uses_small_segments`, both ends send packets that fit any tunnel.
     pub(crate) async fn dial_with_segments(
         &self,
@@ -147,9 +176,18 @@ impl Endpoint {
         expected: PublicKey,
         uses_small_segments: bool,
     ) -> Result<Session, HandshakeError> {
+        self.dial_name(address, expected, DialKind::Peer { uses_small_segments }).await
+    }
+
+    async fn dial_name(
+        &self,
+        address: &str,
+        expected: PublicKey,
+        kind: DialKind,
+    ) -> Result<Session, HandshakeError> {
         let resolved = timeout(HANDSHAKE_TIMEOUT, self.resolver.resolve_name(address)).await;
         let resolved = resolved.map_err(|_| HandshakeError::Timeout("name resolution"))??;
-        let result = self.dial_any_address(resolved, expected, uses_small_segments).await;
+        let result = self.dial_any_address(resolved, expected, kind).await;
         match &result {
             Ok(session) => self.resolver.prefer_address(address, session.address),
             Err(_) => _ = self.resolver.refresh_name(address, RETRY_INTERVAL),
@@ -162,13 +200,13 @@ impl Endpoint {
         &self,
         addresses: Vec<SocketAddr>,
         expected: PublicKey,
-        uses_small_segments: bool,
+        kind: DialKind,
     ) -> Result<Session, HandshakeError> {
         let (mut addresses, mut attempts) = (addresses.into_iter(), FuturesUnordered::new());
         let mut error: HandshakeError = io::Error::other("the host name has no address").into();
         loop {
             let address = addresses.next();
-            attempts.extend(address.map(|it| self.dial_address(it, expected, uses_small_segments)));
+            attempts.extend(address.map(|it| self.dial_address(it, expected, kind)));
             match timeout(ATTEMPT_DELAY, attempts.next()).await {
                 Ok(Some(Ok(session))) => return Ok(session),
                 Ok(Some(Err(new_error))) if !error.is_configuration_error() => error = new_error,
@@ -202,16 +240,28 @@ impl Endpoint {
         &self,
         address: SocketAddr,
         expected: PublicKey,
-        uses_small_segments: bool,
+        kind: DialKind,
     ) -> Result<Session, HandshakeError> {
+        let (connector, uses_small_segments) = match kind {
+            DialKind::Peer { uses_small_segments } => (&self.connector, uses_small_segments),
+            DialKind::Query => (&self.query_connector, false),
+        };
         let connect = self.connect_socket(address, uses_small_segments);
         let stream = timeout(CONNECT_TIMEOUT, connect).await;
         let stream = stream.map_err(|_| HandshakeError::Timeout("the TCP connect"))??;
         let hint = self.hint_key.compute_outbound_hint(&expected);
         // An IP address as the server name omits the SNI extension.
         let server_name = hint.map_or(address.ip().into(), DialHint::to_server_name);
-        let handshake = self.connector.connect(server_name, limit_stream(stream));
-        let session = self.complete_handshake(handshake).await?;
+        let handshake = connector.connect(server_name, limit_stream(stream));
+        let session = match self.complete_handshake(handshake, kind == DialKind::Query).await {
+            Err(HandshakeError::Mismatch { identity, local, remote }) if local == remote => {
+                return Err(match identity == expected {
+                    true => HandshakeError::QueriesUnsupported,
+                    false => HandshakeError::UnexpectedIdentity { expected, actual: identity },
+                });
+            }
+            result => result?,
+        };
         if session.identity != expected {
             return Err(HandshakeError::UnexpectedIdentity { expected, actual: session.identity });
         }
@@ -220,14 +270,15 @@ impl Endpoint {
 
     /// Performs the handshake on an accepted stream. The caller decides whether to admit the identity.
     pub async fn accept(&self, stream: TcpStream) -> Result<Session, HandshakeError> {
-        self.complete_handshake(self.acceptor.accept(limit_stream(stream))).await
+        self.complete_handshake(self.acceptor.accept(limit_stream(stream)), false).await
     }
 
     async fn complete_handshake<S: Into<TlsStream<LimitedStream>>>(
         &self,
         handshake: impl Future<Output = io::Result<S>>,
+        is_query_dial: bool,
     ) -> Result<Session, HandshakeError> {
-        let steps = async { self.check_peer(handshake.await?.into()).await };
+        let steps = async { self.check_peer(handshake.await?.into(), is_query_dial).await };
         let result = timeout(HANDSHAKE_TIMEOUT, steps).await;
         result.map_err(|_| HandshakeError::Timeout("the TLS handshake"))?
     }
@@ -235,6 +286,7 @@ impl Endpoint {
     async fn check_peer(
         &self,
         mut stream: TlsStream<LimitedStream>,
+        is_query_dial: bool,
     ) -> Result<Session, HandshakeError> {
         let excess_len = remove_limit(stream.get_mut().0);
         let (socket, tls_state) = stream.get_ref();
@@ -243,9 +295,13 @@ impl Endpoint {
         if identity == self.identity {
             return Err(HandshakeError::OwnIdentity);
         }
-        if tls_state.alpn_protocol() != Some(self.hello.as_bytes()) {
-            stream.write_all(self.hello.as_bytes()).await?;
-            stream.shutdown().await?;
+        let is_query = tls_state.alpn_protocol() == Some(&self.query_protocol);
+        if !is_query && tls_state.alpn_protocol() != Some(self.hello.as_bytes()) {
+            // A release without query sessions would warn of a mismatch if it got a hello.
+            if !is_query_dial {
+                stream.write_all(self.hello.as_bytes()).await?;
+                stream.shutdown().await?;
+            }
             let mut remote = Vec::new();
             stream.take(HELLO_LEN_MAX).read_to_end(&mut remote).await?;
             let remote = String::from_utf8_lossy(&remote).into_owned();
@@ -260,7 +316,16 @@ impl Endpoint {
         }
         let monitor = SocketMonitor::new(options.select_congestion_control(socket.into(), rtt));
         let receive_buffer = options.get_receive_buffer();
-        Ok(Session { stream, identity, address, rtt, excess_len, monitor, receive_buffer })
+        Ok(Session {
+            stream,
+            identity,
+            address,
+            rtt,
+            is_query,
+            excess_len,
+            monitor,
+            receive_buffer,
+        })
     }
 }
 

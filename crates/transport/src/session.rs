@@ -24,6 +24,8 @@ pub struct Session {
     pub address: SocketAddr,
     /// The round-trip time during the handshake.
     pub rtt: Duration,
+    /// The dialer has called [`Endpoint::dial_query`](crate::Endpoint::dial_query).
+    pub is_query: bool,
     /// What the handshake read beyond its usual length. Frames may account for it.
     pub(crate) excess_len: usize,
     pub(crate) monitor: crate::monitor::SocketMonitor,

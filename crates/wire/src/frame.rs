@@ -63,6 +63,9 @@ define_frames! {
     88 => LookupRequest,
     89 => LookupReply,
     96 => Standby,
+    104 => QueryRefusal,
+    105 => SummaryRequest,
+    106 => Summary,
 }
 
 /// Returns the length of the encoded frame, prefix included.

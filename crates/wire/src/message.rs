@@ -43,6 +43,10 @@ pub enum Message<R> {
     /// Of [`Extensions::LOOKUP`].
     LookupRequest(Box<crate::LookupRequest>),
     LookupReply(Box<crate::LookupReply>),
+    /// Of a query session.
+    QueryRefusal(crate::QueryRefusal),
+    SummaryRequest(crate::SummaryRequest),
+    Summary(Box<crate::SignedSummary>),
     /// A frame of a later release. `len` counts the bytes after `frame_type`.
     Unknown {
         frame_type: u8,

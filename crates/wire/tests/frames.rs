@@ -136,6 +136,22 @@ fn generate_commitment_message() -> impl Strategy<Value = RawMessage> {
     ]
 }
 
+fn generate_query_message() -> impl Strategy<Value = RawMessage> {
+    let summary =
+        (generate_bytes(), any::<([u8; 32], [u8; 64])>()).prop_map(|(content, (key, bytes))| {
+            let signature =
+                DocumentSignature { signer: PublicKey(key), signature: Signature(bytes) };
+            Message::Summary(Box::new(SignedSummary { content, signature }))
+        });
+    prop_oneof![
+        select(&[QueryRefusal::NotAdmitted, QueryRefusal::RateLimited])
+            .prop_map(Message::QueryRefusal),
+        vec(generate_block(), 0..4)
+            .prop_map(|blocks| Message::SummaryRequest(SummaryRequest { blocks })),
+        summary,
+    ]
+}
+
 fn generate_transfer_message() -> impl Strategy<Value = RawMessage> {
     let generate_indexes = || vec(any::<u32>(), 0..50);
     let offer = (generate_progress(), any::<bool>(), any::<bool>())
@@ -233,6 +249,7 @@ fn generate_message() -> impl Strategy<Value = RawMessage> {
         4 => generate_commitment_message(),
         5 => generate_transfer_message(),
         4 => generate_roster_message().prop_map(Box::new).prop_map(Message::Roster),
+        2 => generate_query_message(),
         1 => hello.prop_map(Box::new).prop_map(Message::Hello),
         1 => generate_link().prop_map(Message::Heartbeat),
         1 => link_use.prop_map(Message::LinkUse),

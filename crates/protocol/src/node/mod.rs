@@ -3,6 +3,7 @@
 
 mod chain;
 mod outputs;
+mod queries;
 mod rosters;
 mod validator;
 mod view;

@@ -85,10 +85,15 @@ struct Api {
 
 type ApiState = State<Arc<Api>>;
 
-/// Changes a running API after a reload of the configuration.
+/// A running API, for reloads of the configuration and for query sessions.
+#[derive(Clone)]
 pub(crate) struct ApiHandle(Arc<Api>);
 
 impl ApiHandle {
+    pub(crate) fn list_timelines(&self, height: u64) -> Vec<witness_client::types::TimelineBody> {
+        self.0.list_timelines(height)
+    }
+
     /// Another token than the current one closes every connection that has presented the latter.
     pub(crate) fn set_token(&self, token: &str) {
         let new_hash = blake3::hash(token.as_bytes());

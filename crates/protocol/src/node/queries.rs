@@ -1,0 +1,31 @@
+//! What the driver reads to ask and answer queries. Nothing here changes the node.
+
+use std::sync::Arc;
+
+use witness_commitment::PublicKey;
+
+use crate::*;
+
+impl<S: ChunkScheme> Node<S> {
+    /// Returns true if a roster, `peers` or `private_peers` lists `identity`.
+    pub fn is_known_identity(&self, identity: &PublicKey) -> bool {
+        self.peers.get_rosters().find_node(identity).is_some()
+            || self.config.peers.iter().any(|peer| peer.identity == *identity)
+            || self.config.private_peers.contains(identity)
+    }
+
+    /// Returns the roster that applies to the next block.
+    pub fn get_active_roster(&self) -> Option<&Arc<Roster>> {
+        self.peers.get_rosters().get_active()
+    }
+
+    /// Returns the lowest height that has a timeline.
+    pub fn get_first_timeline_height(&self) -> Option<u64> {
+        self.timelines.get_first_height()
+    }
+
+    /// Lists the blocks whose announcements or headers have arrived recently, in ascending order.
+    pub fn list_recent_blocks(&self) -> Vec<RecentBlock> {
+        self.timelines.list_recent_blocks()
+    }
+}
