@@ -537,9 +537,8 @@ components:
         finalized_height: { $ref: "#/components/schemas/OptionalUnsigned", description: The validator needs no witness up to this height. }
         roster_version: { $ref: "#/components/schemas/OptionalUnsigned", description: The highest roster version that the validator knows of. }
         headers:
-          description: The newest unfinalized headers. Their roots apply before the view lets the relay accept a witness.
+          description: All unfinalized headers, oldest first. Their roots apply before the view lets the relay accept a witness.
           type: array
-          maxItems: 1024
           items: { $ref: "#/components/schemas/Header" }
 
     Chain:

@@ -80,9 +80,13 @@ a sentry and a private node with the 0.4.0 binary on either side, and 30 rollbac
 ## Headers in the view
 
 The first design sent headers after the view, because three days of them exceed one request. A language model's test showed the gap: an emptied relay caught up
-within 10 ms of the turns, accepted a hostile peer's second witness, and got the root too late. So the view now carries the newest 1,024 headers, which the core adds
+within 10 ms of the turns, accepted a hostile peer's second witness, and got the root too late. So the view then carried the newest 1,024 headers, which the core adds
 before it lets the turns take effect. Sending the epoch without turns first needs no limit, but in a new epoch it would empty the schedule of a running relay and of its
 sentries. Holding catch-up until a later call needs a release, and a timeout for a client that never sends it.
+
+That limit left the wrong answer for any older block that no peer remembered. It existed only to bound one request and one hold of the core's lock. The view now takes
+all headers, in a body of up to 64 MiB. In the relay's own epoch they are added in batches before the turns. A higher epoch would remove them, so it takes them in its own hold of the lock. A field
+that states from which height the headers are complete was rejected: it needs a second call that releases the lower heights, and a client that never sends it stops their reads.
 
 A store that is recognized as restored has turns already, so it waits for the view too. At first only a node with a roster did, which left meshes and private
 nodes exposed. The cost is one `chain apply` after a restore, at a relay without a validator. A snapshot that looks intact, and a sentry with turns from a trusted peer, do not wait.

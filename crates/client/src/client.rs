@@ -95,7 +95,7 @@ impl Client {
         self.put_chain_with_headers(view.clone(), Vec::new()).await
     }
 
-    /// Like [`Self::put_chain`], with up to [`CHAIN_HEADERS_MAX`] `headers`. A relay that has lost its
+    /// Like [`Self::put_chain`], with all unfinalized `headers`. A relay that has lost its
     /// disk has their roots before it can accept a witness.
     pub async fn put_chain_with_headers(
         &self,

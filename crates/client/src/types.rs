@@ -57,9 +57,6 @@ pub struct CommitmentBody {
     pub state: WitnessState,
 }
 
-/// The most `headers` of one [`ChainRequest`]: 34 minutes of blocks. The relay applies them at once.
-pub const CHAIN_HEADERS_MAX: usize = 1024;
-
 /// The body of `PUT /v1/chain`: the fields of a [`ChainView`], and headers.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

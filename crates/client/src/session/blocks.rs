@@ -58,10 +58,9 @@ impl Blocks {
         unsent.into_iter().map(|(&block, entry)| self.build_header(block, entry.producer)).collect()
     }
 
-    /// Returns the newest unsent headers if one has a root, which must reach the relay with the view.
+    /// Returns the unsent headers if one has a root, which must reach the relay with the view.
     pub fn list_view_headers(&self) -> Vec<PostedHeader> {
-        let mut headers = self.list_unsent_headers();
-        headers.drain(..headers.len().saturating_sub(CHAIN_HEADERS_MAX));
+        let headers = self.list_unsent_headers();
         if headers.iter().any(|header| header.witness_root.is_some()) {
             headers
         } else {

@@ -133,7 +133,12 @@ impl Delivery {
                         }
                         _ => Vec::new(),
                     };
-                    hedge_request(|| send_update(&target.client, &update, &headers)).await
+                    let answer =
+                        hedge_request(|| send_update(&target.client, &update, &headers)).await;
+                    if answer.is_ok() {
+                        self.lock_target_state(target)?.blocks.mark_sent(&headers);
+                    }
+                    answer
                 }
                 Err(error) => Err(error),
             };

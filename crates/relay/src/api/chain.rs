@@ -9,9 +9,7 @@ use axum::extract::State;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
-use witness_client::types::{
-    CHAIN_HEADERS_MAX, ChainBody, ChainRequest, FinalizedBody, RosterResult, ScheduleBody,
-};
+use witness_client::types::{ChainBody, ChainRequest, FinalizedBody, RosterResult, ScheduleBody};
 use witness_protocol::{ChainView, PostedHeader, Roster, RosterError, ScheduleUpdate};
 
 use super::extract::{JsonBody, NoFields, Query, parse_json};
@@ -21,8 +19,10 @@ use super::{Api, ApiError, ApiState, Cause, run_blocking};
 const HEADERS_PER_UPDATE: usize = 256;
 /// Lets live blocks pass between two batches. A yield would take the engine's lock again at once.
 const HEADER_BATCH_PAUSE: Duration = Duration::from_millis(1);
-/// A longer list is not parsed on the thread that serves the API.
-const INLINE_HEADERS_LEN_MAX: usize = 64 << 10;
+/// A longer body is not parsed on the thread that serves the API.
+const INLINE_JSON_BYTES_MAX: usize = 64 << 10;
+/// Holds the largest schedule, and a header with its root for each commitment of a full store.
+const VIEW_BYTES_MAX: usize = 64 << 20;
 
 /// The query of a call that changes a part of the chain's state.
 #[derive(Default, Deserialize)]
@@ -50,6 +50,36 @@ impl Api {
         self.sync_records().await?;
         Ok(ChainBody { view: view.into(), not_applied })
     }
+
+    /// Adds `headers` in batches. Returns true if one is a correction, which must be durable before the reply.
+    async fn add_headers(&self, epoch: u64, headers: &[PostedHeader]) -> Result<bool, ApiError> {
+        let mut has_correction = false;
+        for (index, batch) in headers.chunks(HEADERS_PER_UPDATE).enumerate() {
+            if index > 0 {
+                tokio::time::sleep(HEADER_BATCH_PAUSE).await;
+            }
+            self.relay.engine.update_node(|node, now| {
+                // A rollback may have intervened.
+                let result = node.get_chain_view().check_epoch(epoch);
+                result.map(|()| {
+                    for header in batch {
+                        has_correction |= node.is_header_correction(header);
+                        node.add_header(now, *header);
+                    }
+                })
+            })?;
+        }
+        Ok(has_correction)
+    }
+}
+
+async fn parse_long_json<T: Send + 'static>(
+    json: Box<RawValue>,
+    parse: fn(&[u8]) -> Result<T, ApiError>,
+) -> Result<T, ApiError> {
+    let is_long = json.get().len() > INLINE_JSON_BYTES_MAX;
+    let parse = move || parse(json.get().as_bytes());
+    if is_long { run_blocking(parse).await } else { parse() }
 }
 
 pub(super) async fn get_chain(State(api): ApiState, _: Query<NoFields>) -> Json<ChainBody> {
@@ -59,14 +89,15 @@ pub(super) async fn get_chain(State(api): ApiState, _: Query<NoFields>) -> Json<
 
 pub(super) async fn put_chain(
     State(api): ApiState,
-    JsonBody(request): JsonBody<ChainRequest>,
+    JsonBody(json): JsonBody<Box<RawValue>, VIEW_BYTES_MAX>,
 ) -> Result<Json<ChainBody>, ApiError> {
-    let ChainRequest { epoch, turns, finalized_height, roster_version, headers } = request;
-    if headers.len() > CHAIN_HEADERS_MAX {
-        return Err(ApiError::invalid_request(format!(
-            "headers has {} items, and the limit is {CHAIN_HEADERS_MAX}: send the others with POST /v1/headers",
-            headers.len()
-        )));
+    let ChainRequest { epoch, turns, finalized_height, roster_version, mut headers } =
+        parse_long_json(json, parse_json).await?;
+    // Every root precedes the view, which lets an emptied relay make choices. A higher epoch removes
+    // the headers that precede it, so it takes all in its own hold of the lock.
+    if api.relay.engine.query_node(|node| node.get_chain_view().epoch) == epoch {
+        let last_batch = headers.split_off(headers.len().saturating_sub(HEADERS_PER_UPDATE));
+        api.add_headers(epoch, &std::mem::replace(&mut headers, last_batch)).await?;
     }
     let view = ChainView { epoch, turns, finalized_height, roster_version };
     api.update_chain(view, headers, true).await.map(Json)
@@ -129,30 +160,13 @@ pub(super) async fn post_headers(
     Query(EpochQuery { epoch }): Query<EpochQuery>,
     JsonBody(json): JsonBody<Box<RawValue>>,
 ) -> Result<Json<Value>, ApiError> {
-    let is_long = json.get().len() > INLINE_HEADERS_LEN_MAX;
-    let parse_headers = move || match json.get().as_bytes() {
-        json @ [b'[', ..] => parse_json::<Vec<PostedHeader>>(json),
-        json => Ok(vec![parse_json(json)?]),
-    };
-    let headers = if is_long { run_blocking(parse_headers).await? } else { parse_headers()? };
+    let headers = parse_long_json(json, |json| match json {
+        [b'[', ..] => parse_json::<Vec<PostedHeader>>(json),
+        _ => Ok(vec![parse_json(json)?]),
+    });
+    let headers = headers.await?;
     api.relay.engine.query_node(|node| node.get_chain_view().check_epoch(epoch))?;
-    let mut has_correction = false;
-    for (index, batch) in headers.chunks(HEADERS_PER_UPDATE).enumerate() {
-        if index > 0 {
-            tokio::time::sleep(HEADER_BATCH_PAUSE).await;
-        }
-        api.relay.engine.update_node(|node, now| {
-            // A rollback may have intervened.
-            let result = node.get_chain_view().check_epoch(epoch);
-            result.map(|()| {
-                for header in batch {
-                    has_correction |= node.is_header_correction(header);
-                    node.add_header(now, *header);
-                }
-            })
-        })?;
-    }
-    if has_correction {
+    if api.add_headers(epoch, &headers).await? {
         api.sync_records().await?;
     }
     Ok(Json(json!({ "header_count": headers.len() })))

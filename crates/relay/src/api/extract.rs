@@ -21,7 +21,7 @@ pub(super) struct Path<T>(pub(super) T);
 pub(super) struct Query<T>(pub(super) T);
 
 /// A JSON body with any `Content-Type`, so that `curl -d` works, and an optional byte order mark.
-pub(super) struct JsonBody<T>(pub(super) T);
+pub(super) struct JsonBody<T, const BYTES_MAX: usize = JSON_BYTES_MAX>(pub(super) T);
 
 impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Path<T> {
     type Rejection = ApiError;
@@ -43,11 +43,13 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Query<T> {
     }
 }
 
-impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for JsonBody<T> {
+impl<T: DeserializeOwned, S: Send + Sync, const BYTES_MAX: usize> FromRequest<S>
+    for JsonBody<T, BYTES_MAX>
+{
     type Rejection = ApiError;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, ApiError> {
-        let body = read_json_bytes(request.into_body()).await?;
+        let body = read_json_bytes(request.into_body(), BYTES_MAX).await?;
         parse_json(body.strip_prefix(UTF8_BOM).unwrap_or(&body)).map(Self)
     }
 }
@@ -61,7 +63,7 @@ impl<S: Send + Sync> FromRequest<S> for NoFields {
     type Rejection = ApiError;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, ApiError> {
-        let body = read_json_bytes(request.into_body()).await?;
+        let body = read_json_bytes(request.into_body(), JSON_BYTES_MAX).await?;
         if !body.trim_ascii().is_empty() {
             parse_json::<Option<Self>>(&body)?;
         }
@@ -69,11 +71,11 @@ impl<S: Send + Sync> FromRequest<S> for NoFields {
     }
 }
 
-async fn read_json_bytes(mut body: Body) -> Result<Vec<u8>, ApiError> {
+async fn read_json_bytes(mut body: Body, bytes_max: usize) -> Result<Vec<u8>, ApiError> {
     let mut json = Vec::new();
     while let Some(bytes) = read_bytes(&mut body, || false).await? {
-        if json.len() + bytes.len() > JSON_BYTES_MAX {
-            let message = format!("the JSON body has more than {JSON_BYTES_MAX} bytes");
+        if json.len() + bytes.len() > bytes_max {
+            let message = format!("the JSON body has more than {bytes_max} bytes");
             return Err(ApiError::new(Cause::JsonTooLarge, message));
         }
         json.extend_from_slice(&bytes);

@@ -57,11 +57,6 @@ async fn refused_view_changes_nothing() {
         ),
         ("chain", json!({ "turns": [] }), "invalid_request"),
         ("chain", json!(build_view(1 << 53, None)), "invalid_request"),
-        (
-            "chain",
-            json!({ "epoch": 1, "turns": [], "headers": vec![Block::generate(1, 1).get_header(); 1025] }),
-            "invalid_request",
-        ),
         ("chain", with_unknown_field, "invalid_request"),
     ] {
         let response = node.send_request(&format!("PUT /v1/{call}"), body.to_string()).await;
@@ -125,4 +120,14 @@ async fn roster_version_above_the_roster_is_reported_until_a_new_epoch_corrects_
         .unwrap();
     assert!(!has_warning(node, "roster_version").await);
     node.wait_until_ready().await;
+}
+
+#[tokio::test]
+async fn view_has_its_own_limit_of_64_mib() {
+    let network = Network::start_line(1).await;
+    for (body_len, expected_status) in [(17 << 20, 200), ((64 << 20) + 1, 413)] {
+        let mut body = json!(build_view(0, None)).to_string().into_bytes();
+        body.resize(body_len, b' ');
+        assert_eq!(network[0].send_request("PUT /v1/chain", body).await.status, expected_status);
+    }
 }

@@ -71,13 +71,19 @@ async fn resent_root_keeps_a_relay_on_the_side_that_was_read() {
 /// The relay's only peer is ready, and has the other side. One round trip after the turns, that is final.
 #[tokio::test]
 async fn emptied_relay_has_the_root_before_it_catches_up() {
-    for (epoch, is_validator_restarted) in [(0, false), (1, false), (1, true)] {
+    for (epoch, is_validator_restarted, later_count) in
+        [(0, false, 0), (1, true, 0), (0, false, 5000), (1, false, 5000)]
+    {
         let (mut network, block) = (Network::create(2), Block::generate(1, 10));
         network[0].config.network.observer_slots = 1;
         network[1].config.network.peers = vec![network[0].get_peer_address()];
         network[1].start().await;
         let (view, session) = (build_view(epoch, None), Session::new(network[1].client.clone()));
-        let headers = [PostedHeader::new(block.get_header(), Some(compute_root(&block)))];
+        let first = PostedHeader::new(block.get_header(), Some(compute_root(&block)));
+        // `first` is neither among the newest 1,024 headers nor in the first requests that post the others.
+        let mut headers =
+            Vec::from_iter((0..later_count).map(|it| PostedHeader { height: 2 + it, ..first }));
+        headers.insert(headers.len() * 3 / 4, first);
         session.put_chain_with_headers(&view, &headers).await.unwrap();
         replace_disk(&mut network[1]).await;
         network[0].start_ready().await;
@@ -99,7 +105,7 @@ async fn emptied_relay_has_the_root_before_it_catches_up() {
         assert_eq!(
             node.get_state(&block).await,
             Some(WitnessState::AwaitingCommitment),
-            "epoch {epoch}"
+            "epoch is {epoch}, later_count is {later_count}"
         );
     }
 }
