@@ -10,6 +10,7 @@ pub mod delay_cause;
 mod driver;
 mod driver_handle;
 mod engine_handle;
+mod event_log;
 pub mod files;
 mod host_usage;
 pub mod keys;
@@ -24,6 +25,7 @@ mod sockets;
 mod state;
 mod storage;
 mod unused_marker;
+mod waiters;
 
 pub use config::Config;
 pub use runtime::{EngineWrapper, run, run_with_loader};

@@ -35,13 +35,14 @@ use witness_protocol::{
 };
 use witness_transport::{Connector, Session};
 
-use crate::api::{self, EventLog, Waiters};
+use crate::api;
 use crate::config::{Config, ConfigFiles};
 use crate::config_warnings::list_start_warnings;
 use crate::connector_host::{RelayConnectorHost, create_endpoint};
 use crate::driver::Driver;
 use crate::driver_handle::{Command, DriverHandle};
 use crate::engine_handle::{Clock, EngineHandle};
+use crate::event_log::EventLog;
 use crate::logging::flush_log;
 use crate::metrics::Metrics;
 use crate::query;
@@ -50,6 +51,7 @@ use crate::signer::Signers;
 use crate::sockets::listen_on;
 use crate::state::Relay;
 use crate::storage::{FLUSH_TIMEOUT, RecordStore, RelayBodyHost, Storage};
+use crate::waiters::Waiters;
 
 /// For calls in the blocking pool at a stop. With `FLUSH_TIMEOUT`, it is under 5 s.
 const BLOCKING_POOL_TIMEOUT: Duration = Duration::from_millis(500);

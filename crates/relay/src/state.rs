@@ -5,15 +5,16 @@ use std::sync::Arc;
 use witness_body_store::BodyQueue;
 use witness_transport::Connector;
 
-use crate::api::{EventLog, Waiters};
 use crate::config::NetworkConfig;
 use crate::connector_host::RelayConnectorHost;
 use crate::driver_handle::DriverHandle;
 use crate::engine_handle::EngineHandle;
+use crate::event_log::EventLog;
 use crate::host_usage::HostSamples;
 use crate::metrics::Metrics;
 use crate::signer::Signers;
 use crate::storage::RecordQueue;
+use crate::waiters::Waiters;
 
 pub(crate) struct Relay {
     pub(crate) engine: Arc<EngineHandle>,

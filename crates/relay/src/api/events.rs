@@ -1,62 +1,23 @@
-//! `GET /v1/events`: a bounded log of recent events, which each client follows at its own pace.
+//! `GET /v1/events`: each client follows the event log at its own pace.
 //!
 //! An event's ID is `INSTANCE-SEQUENCE`, so an ID from before a restart is recognized as a gap.
 
-use std::collections::VecDeque;
 use std::convert::Infallible;
 
 use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::sse::{self, KeepAlive, Sse};
 use futures_util::{Stream, StreamExt};
-use tokio::sync::watch;
 use witness_client::types::RelayEvent;
 
 use super::ApiState;
 use super::half_close::cancel_on_eof;
 
-/// About half an hour of blocks. A client that is further behind gets `gap`.
-const EVENTS_MAX: usize = 4096;
-
-#[derive(Default)]
-pub(crate) struct EventLog(watch::Sender<RecentEvents>);
-
-#[derive(Default)]
-struct RecentEvents {
-    events: VecDeque<RelayEvent>,
-    /// The sequence number of the newest event. The first is 1.
-    last_sequence: u64,
-}
-
-impl EventLog {
-    pub(crate) fn push_event(&self, event: RelayEvent) {
-        self.0.send_modify(|recent| {
-            if recent.events.len() == EVENTS_MAX {
-                recent.events.pop_front();
-            }
-            recent.events.push_back(event);
-            recent.last_sequence += 1;
-        });
-    }
-}
-
-impl RecentEvents {
-    /// Returns the event that follows `sequence`, with its own number. After a gap, the client
-    /// continues at the present.
-    fn find_next(&self, sequence: u64) -> Option<(u64, RelayEvent)> {
-        let unsent_count = self.last_sequence.checked_sub(sequence);
-        match unsent_count.and_then(|count| (self.events.len() as u64).checked_sub(count)) {
-            Some(index) => Some((sequence + 1, self.events.get(index as usize)?.clone())),
-            None => Some((self.last_sequence, RelayEvent::Gap {})),
-        }
-    }
-}
-
 pub(super) async fn get_events(
     State(api): ApiState,
     headers: HeaderMap,
 ) -> Sse<impl Stream<Item = Result<sse::Event, Infallible>>> {
-    let receiver = api.relay.events.0.subscribe();
+    let receiver = api.relay.events.subscribe();
     let id_prefix = format!("{}-", api.instance);
     let last_event_id = headers.get("last-event-id").filter(|id| !id.is_empty());
     let sequence = match last_event_id {
@@ -89,28 +50,4 @@ fn encode_event(event: &RelayEvent) -> sse::Event {
     let tagged = serde_json::to_value(event).expect("an event is JSON");
     let name = tagged["event"].as_str().expect("an event has a name");
     sse::Event::default().event(name).data(tagged["data"].to_string())
-}
-
-#[cfg(test)]
-mod tests {
-    use witness_client::types::{Hash, StateChange, WitnessState};
-
-    use super::*;
-
-    fn make_event(height: u64) -> RelayEvent {
-        let (block_hash, state) = (Hash([0; 32]), WitnessState::Available);
-        RelayEvent::State(StateChange { height, block_hash, state })
-    }
-
-    #[test]
-    fn resumes_within_the_log_and_reports_a_gap_outside_it() {
-        let (log, last) = (EventLog::default(), EVENTS_MAX as u64 + 2);
-        (1..=last).for_each(|height| log.push_event(make_event(height)));
-        let recent = log.0.borrow();
-        assert_eq!(recent.find_next(2), Some((3, make_event(3))));
-        assert_eq!(recent.find_next(last), None);
-        for sequence in [1, last + 1, u64::MAX] {
-            assert_eq!(recent.find_next(sequence), Some((last, RelayEvent::Gap {})));
-        }
-    }
 }

@@ -1,6 +1,6 @@
 //! The validator API. `docs/api.md` describes the calls.
 //!
-//! Handlers call the core directly, under its lock, and wait through [`Waiters`].
+//! Handlers call the core directly, under its lock, and wait through [`crate::waiters::Waiters`].
 
 mod chain;
 mod disk_stalls;
@@ -44,7 +44,6 @@ use witness_protocol::{BlockId, Roster};
 
 use self::error::ApiError;
 use self::error_cause::Cause;
-pub(crate) use self::events::EventLog;
 use self::extract::{NoFields, Query};
 use self::pauses::Pauses;
 use self::read_priority::ReadPriority;
@@ -52,12 +51,12 @@ use self::read_times::ReadTimes;
 use self::response_slots::ResponseSlots;
 use self::shared_buffers::SharedBuffers;
 use self::upload::UploadBudget;
-pub(crate) use self::waiters::{Interest, Waiters};
 use crate::Config;
 use crate::engine_handle::RelayNode;
 use crate::keys::read_or_create_token_file;
 use crate::sockets::listen_on;
 use crate::state::Relay;
+use crate::waiters::Interest;
 
 const API_BUFFER_BYTES: usize = 256 << 10;
 /// The least that hyper allows. The metrics listener has no token, and other hosts may reach it.

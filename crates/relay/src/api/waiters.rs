@@ -1,66 +1,19 @@
-//! Waiting for a change of one block, without waking the calls that wait for other blocks.
+//! A call's wait for readiness, or for a change of its block.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 use witness_protocol::{BlockId, WaitingFor, WitnessState};
 
 use super::half_close::cancel_on_eof;
 use super::{Api, ApiError};
 use crate::engine_handle::RelayNode;
+use crate::waiters::Interest;
 
 /// A wait looks at the core at least this often, and a read then renews its demand.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// No action reports that catch-up has covered one more height.
 const CATCH_UP_RECHECK_INTERVAL: Duration = Duration::from_millis(100);
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Interest {
-    State,
-    /// More chunks became readable, or the state changed.
-    Chunks,
-}
-
-/// One channel for each block and interest that a call is waiting for.
-#[derive(Default)]
-pub(crate) struct Waiters(Mutex<BTreeMap<(BlockId, Interest), watch::Sender<()>>>);
-
-struct Subscription<'a> {
-    waiters: &'a Waiters,
-    key: (BlockId, Interest),
-    receiver: watch::Receiver<()>,
-}
-
-impl Waiters {
-    /// A change of state also wakes the calls that wait for chunks.
-    pub(crate) fn wake_block(&self, block: BlockId, change: Interest) {
-        let senders = self.0.lock();
-        let woken = senders.range((block, change)..=(block, Interest::Chunks));
-        woken.for_each(|(_, sender)| sender.send_replace(()));
-    }
-
-    /// For changes that can affect any block: readiness, schedule and finality.
-    pub(crate) fn wake_all(&self) {
-        self.0.lock().values().for_each(|sender| sender.send_replace(()));
-    }
-
-    fn subscribe(&self, key: (BlockId, Interest)) -> Subscription<'_> {
-        let receiver = self.0.lock().entry(key).or_default().subscribe();
-        Subscription { waiters: self, key, receiver }
-    }
-}
-
-impl Drop for Subscription<'_> {
-    fn drop(&mut self) {
-        let mut senders = self.waiters.0.lock();
-        if senders.get(&self.key).is_some_and(|sender| sender.receiver_count() == 1) {
-            senders.remove(&self.key);
-        }
-    }
-}
 
 impl Api {
     /// Waits until the node has caught up on the height of `block`, unless its header states a root.
