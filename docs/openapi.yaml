@@ -586,6 +586,7 @@ components:
               private_peer_count: { type: integer, minimum: 0, maximum: 4294967295 }
               name: { type: string, minLength: 1, maxLength: 64, description: "For display. At most 64 bytes, without control characters." }
               archive: { type: boolean, description: The node fetches and keeps every witness. }
+              gateway: { type: boolean, description: The node fetches witnesses from another network for its follower group. }
 
     Header:
       type: object
@@ -688,7 +689,7 @@ components:
       properties:
         identity: { $ref: "#/components/schemas/Hex32" }
         connected: { type: boolean }
-        role: { enum: [roster, configured, private, observer] }
+        role: { enum: [roster, configured, private, observer, upstream] }
         penalty_count: { type: integer, description: Offenses since the relay started. }
         ban_count: { type: integer, description: Disconnections as a penalty. }
         rtt_us: { $ref: "#/components/schemas/OptionalUnsigned" }

@@ -72,6 +72,7 @@ impl Fixture {
             private_peer_count: 0,
             name: None,
             is_archive: false,
+            is_gateway: false,
         });
         let roster = Arc::new(Roster { version: 1, nodes: nodes.collect(), ..Roster::default() });
         let mut signed_roster = Roster { version: 2, ..Roster::clone(&roster) };

@@ -45,6 +45,8 @@ impl NodeDriver {
             max_witness_bytes: limits::DEFAULT_MAX_WITNESS_BYTES,
             deadline_ms: limits::DEFAULT_DEADLINE_MS,
             observer_slot_count: 1,
+            reserved_observers: Vec::new(),
+            upstream_peers: Vec::new(),
             is_standalone: true,
             extensions: Extensions::SUPPORTED,
             release: String::new(),

@@ -15,6 +15,8 @@ pub struct Counters {
     pub duplicate_bytes_received: u64,
     pub padding_bytes_received: u64,
     pub padding_bytes_sent: u64,
+    /// The part of `chunk_bytes_sent` that went to observers, including gateways.
+    pub observer_bytes_sent: u64,
     pub useless_bytes_received: u64,
     pub invalid_bytes_received: u64,
     pub control_messages_sent: u64,

@@ -50,6 +50,9 @@ pub struct RosterNode {
     /// The node fetches and keeps every witness, and others query it for old ones.
     #[serde(default, rename = "archive", skip_serializing_if = "std::ops::Not::not")]
     pub is_archive: bool,
+    /// The node fetches witnesses from another network. A roster with one is a follower group's.
+    #[serde(default, rename = "gateway", skip_serializing_if = "std::ops::Not::not")]
+    pub is_gateway: bool,
 }
 
 /// What is derived from a roster, computed once for all nodes that share it. A clone is empty,
@@ -116,6 +119,12 @@ pub enum RosterError {
     Conflict(u64),
     #[error("{PENDING_ROSTERS_MAX} rosters already wait for their effective_height")]
     TooManyPending,
+    #[error(
+        "roster version {0} is of another network: either it or the relay's roster has no entry \
+         with gateway = true. A relay that joins or leaves a follower group needs an empty \
+         data_directory"
+    )]
+    OtherNetwork(u64),
 }
 
 /// Returns `address` in a canonical form, if it is `host:port` or `[ipv6]:port` of a single host.
@@ -200,6 +209,10 @@ impl Roster {
             }
         }
         Ok(())
+    }
+
+    pub fn is_follower_group(&self) -> bool {
+        self.nodes.iter().any(|node| node.is_gateway)
     }
 
     pub fn get_deadline_ms(&self) -> u32 {

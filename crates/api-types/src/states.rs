@@ -50,4 +50,6 @@ pub enum PeerRole {
     Roster,
     /// Gets spare capacity only, and no credit.
     Observer,
+    /// A relay of another network, of which this gateway is an observer.
+    Upstream,
 }

@@ -58,6 +58,8 @@ pub struct LinkPolicy {
     pub is_unsolicited: bool,
     /// The peer gets a share of the witnesses that this node scatters.
     pub is_scatter_target: bool,
+    /// The peer is in another network. This node scatters the live chunks that it requests from it.
+    pub is_upstream: bool,
     /// It was dialed because recipients had failed.
     pub is_extra_target: bool,
     /// How much longer the peer's uplink takes for one chunk than a typical node's.

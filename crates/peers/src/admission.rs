@@ -16,7 +16,7 @@ use crate::connections::Connections;
 use crate::dialer::Dialer;
 use crate::limits::*;
 use crate::observer_queue::ObserverQueue;
-use crate::{CloseReason, PeerRole, PeersConfig, Rosters};
+use crate::{CloseReason, PeerAddress, PeerRole, PeersConfig, Rosters};
 
 /// Of `EVICTION_SAMPLE_COUNT` random connections, the one that has been of no use for longest is evicted.
 const EVICTION_SAMPLE_COUNT: usize = 8;
@@ -31,6 +31,8 @@ type ObserverBudget = TokenBucket<OBSERVER_BURST_CONNECTIONS, OBSERVER_CONNECTIO
 pub(crate) struct Admission {
     configured: BTreeMap<PublicKey, String>,
     private: BTreeSet<PublicKey>,
+    upstream: BTreeMap<PublicKey, String>,
+    reserved_observers: BTreeSet<PublicKey>,
     observer_slot_count: usize,
     observer_budget: ObserverBudget,
     /// A source that keeps reconnecting can exhaust `observer_budget`, but not this one.
@@ -43,9 +45,14 @@ pub(crate) struct Admission {
 
 impl Admission {
     pub fn new(config: &PeersConfig) -> Self {
-        let others = config.peers.iter().filter(|peer| peer.identity != config.identity);
+        let collect_addresses = |peers: &[PeerAddress]| {
+            let others = peers.iter().filter(|peer| peer.identity != config.identity);
+            others.map(|peer| (peer.identity, peer.address.clone())).collect()
+        };
         Self {
-            configured: others.map(|peer| (peer.identity, peer.address.clone())).collect(),
+            configured: collect_addresses(&config.peers),
+            upstream: collect_addresses(&config.upstream_peers),
+            reserved_observers: config.reserved_observers.iter().copied().collect(),
             private: config.private_peers.iter().copied().collect(),
             observer_slot_count: config.observer_slot_count,
             observer_budget: TokenBucket::default(),
@@ -62,6 +69,8 @@ impl Admission {
             PeerRole::Private
         } else if self.configured.contains_key(identity) {
             PeerRole::Configured
+        } else if self.upstream.contains_key(identity) {
+            PeerRole::Upstream
         } else if rosters.find_node(identity).is_some() {
             PeerRole::Roster
         } else {
@@ -70,7 +79,7 @@ impl Admission {
     }
 
     pub fn find_configured_address(&self, identity: &PublicKey) -> Option<&str> {
-        self.configured.get(identity).map(String::as_str)
+        self.configured.get(identity).or(self.upstream.get(identity)).map(String::as_str)
     }
 
     pub fn iter_configured(&self) -> impl Iterator<Item = PublicKey> {
@@ -81,8 +90,17 @@ impl Admission {
         self.private.iter().copied()
     }
 
-    pub fn admits_observers(&self) -> bool {
-        self.observer_slot_count > 0
+    /// Iterates over the configured and the upstream peers, which are always dialed.
+    pub fn iter_permanent_targets(&self) -> impl Iterator<Item = PublicKey> {
+        self.configured.keys().chain(self.upstream.keys()).copied()
+    }
+
+    pub fn get_reserved_observers(&self) -> &BTreeSet<PublicKey> {
+        &self.reserved_observers
+    }
+
+    pub fn admits_observer(&self, identity: &PublicKey) -> bool {
+        self.observer_slot_count > 0 || self.reserved_observers.contains(identity)
     }
 
     /// Returns the connection to evict for a new inbound one of a roster node, if the limit is
@@ -119,6 +137,7 @@ impl Admission {
         let observers: Vec<_> = connections
             .iter_open()
             .filter(|(_, it)| it.get_endpoint().role == PeerRole::Observer)
+            .filter(|(_, it)| !self.reserved_observers.contains(&it.get_endpoint().identity))
             .collect();
         let has_slot = observers.iter().any(|(_, it)| it.get_endpoint().source == source);
         let free_count = self.observer_slot_count.saturating_sub(observers.len());

@@ -25,6 +25,10 @@ pub struct PeersConfig {
     pub private_peers: Vec<PublicKey>,
     /// How many identities that are neither configured nor in a roster may be connected.
     pub observer_slot_count: usize,
+    /// Observers that are always admitted, and take no slot.
+    pub reserved_observers: Vec<PublicKey>,
+    /// Always connected, and no members of this node's network.
+    pub upstream_peers: Vec<PeerAddress>,
     /// The limit on `witness_len` where the roster sets none.
     pub max_witness_bytes: u64,
     /// Seeds the choice of connections to evict. It must be unpredictable in production.

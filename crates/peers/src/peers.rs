@@ -43,6 +43,7 @@ pub struct Peers {
     removed_peer: Option<PeerKey>,
     timeout_at: Timestamp,
     resumed_at: Option<Timestamp>,
+    observer_refused_at: Option<Timestamp>,
 }
 
 /// Timers, outputs and rosters.
@@ -60,11 +61,12 @@ impl Peers {
             removed_peer: None,
             timeout_at: now,
             resumed_at: None,
+            observer_refused_at: None,
         };
         if config.roster.is_some_and(|file| peers.rosters.insert_roster_file(file)) {
             peers.outputs.push_back(Output::Persist(peers.rosters.get_stored().clone()));
         }
-        for identity in peers.admission.iter_configured() {
+        for identity in peers.admission.iter_permanent_targets() {
             peers.dialer.add_target(identity, true, false);
         }
         peers.dial_targets(now);
@@ -373,7 +375,8 @@ impl Peers {
         if *identity == self.identity {
             return Err(CloseReason::OwnIdentity);
         }
-        if role == PeerRole::Observer && (is_outbound || !self.admission.admits_observers()) {
+        if role == PeerRole::Observer && (is_outbound || !self.admission.admits_observer(identity))
+        {
             return Err(CloseReason::NotAdmitted);
         }
         if self.is_banned(now, identity) {
@@ -394,21 +397,29 @@ impl Peers {
             };
         }
         let evicted = match role {
-            PeerRole::Observer => self.admission.reserve_observer_slot(
-                now,
-                source,
-                &self.connections,
-                &self.accounts,
-            )?,
+            PeerRole::Observer if self.admission.get_reserved_observers().contains(identity) => {
+                None
+            }
+            PeerRole::Observer => (self.admission)
+                .reserve_observer_slot(now, source, &self.connections, &self.accounts)
+                .inspect_err(|_| self.observer_refused_at = Some(now))?,
             PeerRole::Roster if !is_outbound && !self.is_target(identity) => {
                 self.admission.select_roster_eviction(&self.connections, &self.dialer)
             }
-            PeerRole::Roster | PeerRole::Configured | PeerRole::Private => None,
+            PeerRole::Roster | PeerRole::Configured | PeerRole::Private | PeerRole::Upstream => {
+                None
+            }
         };
         if let Some(peer) = evicted {
             self.close_connection(peer, CloseReason::ConnectionLimit);
         }
         Ok(())
+    }
+
+    /// Returns true while an observer that was refused a slot may still be dialing.
+    pub fn is_refusing_observers(&self) -> bool {
+        let redial_us_max = limits::OBSERVER_REDIAL_US_MAX;
+        self.observer_refused_at.is_some_and(|at| self.timeout_at < at + redial_us_max)
     }
 
     /// Returns true if `source` is the IP address, or its /64 prefix, at which `identity` is dialed.
@@ -684,7 +695,8 @@ impl Peers {
     pub fn list_admitted(&self) -> BTreeMap<PublicKey, Option<String>> {
         let nodes = self.rosters.iter_rosters().flat_map(|roster| &roster.nodes);
         let identities: BTreeSet<_> = (nodes.map(|node| node.identity))
-            .chain(self.admission.iter_configured().chain(self.admission.iter_private()))
+            .chain(self.admission.iter_permanent_targets().chain(self.admission.iter_private()))
+            .chain(self.admission.get_reserved_observers().iter().copied())
             .collect();
         identities.into_iter().map(|it| (it, self.find_address(&it).map(str::to_owned))).collect()
     }

@@ -116,6 +116,10 @@ impl StoredRosters {
     /// Returns true if the rosters changed. One that a higher version supersedes is ignored, and a
     /// known one is replaced if it has new signatures.
     fn insert_roster(&mut self, roster: Arc<Roster>) -> Result<bool, RosterError> {
+        if self.get_latest().is_some_and(|it| it.is_follower_group() != roster.is_follower_group())
+        {
+            return Err(RosterError::OtherNetwork(roster.version));
+        }
         let index = match self.rosters.binary_search_by_key(&roster.version, |it| it.version) {
             Ok(index) if self.rosters[index].get_hash() == roster.get_hash() => {
                 let known = &mut self.rosters[index];

@@ -56,6 +56,10 @@ pub struct NodeConfig {
     pub deadline_ms: u32,
     /// How many identities that are neither configured nor in a roster may be connected.
     pub observer_slot_count: usize,
+    /// Observers that are always admitted, and take no slot.
+    pub reserved_observers: Vec<PublicKey>,
+    /// On a gateway: the relays of another network from which it fetches witnesses for its group.
+    pub upstream_peers: Vec<PeerAddress>,
     /// Without `peers` and a roster, the node and its private peers are the whole network.
     /// Otherwise such a node waits for a roster.
     pub is_standalone: bool,

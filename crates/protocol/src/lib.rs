@@ -19,6 +19,7 @@ mod chain_feed;
 mod forecast_ledger;
 mod interface;
 mod node;
+mod observer_load;
 mod publish_watch;
 mod record;
 mod timelines;
@@ -26,7 +27,7 @@ mod topology;
 mod wait_meter;
 
 pub use interface::*;
-pub use node::Node;
+pub use node::{FollowerReport, Node};
 pub use record::{Record, StoredState};
 pub use timelines::RecentBlock;
 pub use witness_api_types::report::*;

@@ -198,9 +198,7 @@ impl Topology {
 
     /// Lists the other peers that this node dials permanently.
     pub fn list_neighbors(&self, config: &NodeConfig) -> BTreeSet<PublicKey> {
-        let configured = config
-            .peers
-            .iter()
+        let configured = (config.peers.iter().chain(&config.upstream_peers))
             .map(|peer| peer.identity)
             .filter(|identity| *identity != config.identity);
         let neighbors = self.strategy.list_neighbors().into_iter();
@@ -230,8 +228,11 @@ impl Topology {
             remote_use: session.remote_use,
         };
         let links: Vec<_> = self.sessions.iter().map(build_view).collect();
-        let is_origin = self.is_producer
-            || links.iter().any(|link| link.role == PeerRole::Private && link.remote_use.is_origin);
+        let is_source = |link: &LinkView| {
+            link.role == PeerRole::Upstream
+                || (link.role == PeerRole::Private && link.remote_use.is_origin)
+        };
+        let is_origin = self.is_producer || links.iter().any(is_source);
         // An origin chooses its peers by round trips, which are measured in the meantime.
         let is_measuring = is_origin && links.iter().any(|link| link.rtt_us.is_none());
         self.next_plan_at = now + if is_measuring { SECOND_US / 20 } else { SECOND_US };

@@ -43,6 +43,7 @@ fn start_node(witness_root: Hash) -> (Node<Blake3Chunks>, Vec<CommitmentId>) {
         private_peer_count: 0,
         name: None,
         is_archive: false,
+        is_gateway: false,
     });
     let config = NodeConfig {
         chain_id,
@@ -57,6 +58,8 @@ fn start_node(witness_root: Hash) -> (Node<Blake3Chunks>, Vec<CommitmentId>) {
         max_witness_bytes: limits::DEFAULT_MAX_WITNESS_BYTES,
         deadline_ms: limits::DEFAULT_DEADLINE_MS,
         observer_slot_count: 0,
+        reserved_observers: Vec::new(),
+        upstream_peers: Vec::new(),
         is_standalone: true,
         roster_exchange: Default::default(),
         extensions: Extensions::SUPPORTED,

@@ -12,6 +12,7 @@ use witness_protocol::{Authorities, Roster, RosterError, StoredRosters, is_valid
 pub use crate::address::{Address, PeerAddress};
 use crate::data_directory::check_chain_marker;
 use crate::files::{get_parent_directory, parse_toml, read_text, read_toml};
+use crate::followers::check_gateway;
 use crate::keys::{read_identity_key_file, read_producer_key_files};
 
 /// Each connection has buffers, and all of them must fit beside the memory cache.
@@ -68,6 +69,12 @@ pub struct NetworkConfig {
     pub advertised_address: Option<Address>,
     /// How many unknown identities may be connected, and fetch witnesses from spare capacity.
     pub observer_slots: usize,
+    /// Observers that are always admitted and take no slot, such as the gateways of follower groups.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub reserved_observers: Vec<PublicKey>,
+    /// On a gateway: the relays of another network from which it fetches witnesses for its group.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub upstream_peers: Vec<PeerAddress>,
     /// Without `peers` and a roster, this relay and its private peers are the whole network.
     pub standalone: bool,
     /// Always connected and admitted.
@@ -158,11 +165,17 @@ pub struct ConfigFiles {
     pub roster_authorities: Authorities,
     /// Why `roster_authorities` reject the signatures of `roster`, which must then not be applied.
     pub(crate) roster_signature_error: Option<RosterError>,
+    has_upstream_peers: bool,
 }
 
 impl ConfigFiles {
     /// Fails if the roster file cannot be applied to the `stored` rosters.
     pub(crate) fn check_roster(&self, stored: &StoredRosters) -> Result<()> {
+        // A gateway that its group has since removed still starts, with a warning.
+        if self.has_upstream_peers && !stored.get_latest().is_some_and(|it| it.is_follower_group())
+        {
+            check_gateway(&self.identity_key.get_public_key(), self.roster.as_ref())?;
+        }
         let Some(roster) = self.roster.clone().map(Into::into) else { return Ok(()) };
         if let Some(error) = &self.roster_signature_error
             && !stored.is_outdated(&roster)
@@ -250,6 +263,7 @@ impl Config {
             roster,
             roster_authorities,
             roster_signature_error,
+            has_upstream_peers: !self.network.upstream_peers.is_empty(),
         })
     }
 
@@ -286,6 +300,20 @@ impl Config {
         if let Some(identity) = find_duplicate(identities.chain(&network.private_peers)) {
             bail!("identity {identity} appears twice in network.peers and network.private_peers");
         }
+        let identities = (network.peers.iter().chain(&network.upstream_peers))
+            .map(|peer| &peer.identity)
+            .chain(network.private_peers.iter().chain(&network.reserved_observers));
+        if let Some(identity) = find_duplicate(identities) {
+            bail!(
+                "identity {identity} of network.upstream_peers or network.reserved_observers \
+                 appears twice among those, network.peers and network.private_peers"
+            );
+        }
+        ensure!(
+            network.listen_address.is_some()
+                || (network.upstream_peers.is_empty() && network.reserved_observers.is_empty()),
+            "network.upstream_peers and network.reserved_observers need network.listen_address"
+        );
         ensure!(
             network.private_peers.is_empty() || network.listen_address.is_some(),
             "network.private_peers needs network.listen_address: private peers are never dialed"

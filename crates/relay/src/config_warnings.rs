@@ -12,6 +12,7 @@ use witness_transport::{Endpoint, check_file_limit};
 
 use crate::config::{Config, ConfigFiles, NetworkConfig};
 use crate::connector_host::create_endpoint;
+use crate::followers;
 
 /// Returns the warnings that need no network of a relay that this process would start.
 pub fn list_config_warnings(
@@ -22,6 +23,13 @@ pub fn list_config_warnings(
     let mut warnings = list_start_warnings(config, &create_endpoint(config, files, latest_roster)?);
     let identity = files.identity_key.get_public_key();
     warnings.extend(check_membership(&config.network, &identity, latest_roster));
+    let has_producer = !config.producer_key_files.is_empty() || config.signer.is_some();
+    warnings.extend(followers::list_roster_warnings(
+        &config.network,
+        &identity,
+        has_producer,
+        latest_roster,
+    ));
     Ok(warnings)
 }
 
@@ -54,7 +62,7 @@ pub(crate) fn list_start_warnings(config: &Config, endpoint: &Endpoint) -> Vec<S
         .map(|path| format!("{} is world-readable: run `chmod o-r` on it", path.display()))
         .collect();
     let mut identities_by_address = BTreeMap::new();
-    for peer in &config.network.peers {
+    for peer in config.network.peers.iter().chain(&config.network.upstream_peers) {
         let (identity, address) = (peer.identity, peer.address.as_str());
         if address.parse().is_ok_and(is_undialable) {
             warnings

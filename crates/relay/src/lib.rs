@@ -12,6 +12,7 @@ mod driver_handle;
 mod engine_handle;
 mod event_log;
 pub mod files;
+pub mod followers;
 mod host_usage;
 pub mod keys;
 pub mod logging;

@@ -203,6 +203,7 @@ impl Snapshot {
             ("duplicate_received_bytes_total", "Received witness bytes that were already held.", counters.duplicate_bytes_received),
             ("padding_received_bytes_total", "Padding received to keep long connections warm.", counters.padding_bytes_received),
             ("padding_sent_bytes_total", "Padding sent to keep long connections warm.", counters.padding_bytes_sent),
+            ("observer_sent_bytes_total", "Chunks sent to observers, including gateways.", counters.observer_bytes_sent),
             ("useless_received_bytes_total", "Received bytes that were unusable but possibly honest.", counters.useless_bytes_received),
             ("invalid_received_bytes_total", "Received bytes that no honest peer sends.", counters.invalid_bytes_received),
             ("control_messages_sent_total", "Messages sent other than chunks and padding.", counters.control_messages_sent),

@@ -298,15 +298,20 @@ fn open_relay(
 
 fn build_node_config(config: &Config, files: ConfigFiles, producers: Vec<PublicKey>) -> NodeConfig {
     let network = &config.network;
-    let peers = network.peers.iter();
+    let convert_peers = |peers: &[crate::config::PeerAddress]| {
+        let peers = peers.iter();
+        peers
+            .map(|it| PeerAddress { identity: it.identity, address: it.address.to_string() })
+            .collect()
+    };
     NodeConfig {
         chain_id: config.chain_id.clone(),
         identity: files.identity_key.get_public_key(),
         producers,
         roster: files.roster.filter(|_| files.roster_signature_error.is_none()).map(Arc::new),
-        peers: peers
-            .map(|peer| PeerAddress { identity: peer.identity, address: peer.address.to_string() })
-            .collect(),
+        peers: convert_peers(&network.peers),
+        upstream_peers: convert_peers(&network.upstream_peers),
+        reserved_observers: network.reserved_observers.clone(),
         private_peers: network.private_peers.clone(),
         trusted_peers: network.trusted_peers.clone(),
         uplink_mbit: network.uplink_mbit,

@@ -155,7 +155,7 @@ impl RosterExchange {
             // Nodes that infer limits from each other would keep an outdated one forever.
             let limits = encode_limits(match peers.get_role(peer) {
                 PeerRole::Private | PeerRole::Observer => rosters.list_own_limits(),
-                PeerRole::Configured | PeerRole::Roster => rosters.list_stored_limits(),
+                _ => rosters.list_stored_limits(),
             });
             if std::mem::replace(&mut self.neighbors[peer].sent_limits, limits.clone()) != limits {
                 self.messages.push_back((peer, RosterMessage::Limits(limits)));

@@ -91,8 +91,8 @@ pub trait Strategy: Send {
     fn get_typical_mbit(&self) -> Option<u32>;
 }
 
-/// Returns the policy of a private peer or an observer, which no strategy plans for. It gets no
-/// pushes, because its other sentries would send the same chunks.
+/// Returns the policy of a peer outside this node's network, which no strategy plans for. It gets no
+/// pushes, because its other sources would send the same chunks.
 fn plan_client_link(link: &LinkView) -> Option<LinkPolicy> {
     let policy = LinkPolicy { is_neighbor: true, ..LinkPolicy::default() };
     match link.role {
@@ -103,6 +103,8 @@ fn plan_client_link(link: &LinkView) -> Option<LinkPolicy> {
         PeerRole::Observer => {
             Some(LinkPolicy { service_class: ServiceClass::Spare, is_fallback: true, ..policy })
         }
+        // An observer is served from spare capacity, which any one upstream peer may be the first to have.
+        PeerRole::Upstream => Some(LinkPolicy { is_upstream: true, downlink_share: 0.5, ..policy }),
         PeerRole::Configured | PeerRole::Roster => None,
     }
 }

@@ -53,7 +53,11 @@ impl Shares {
 
     /// Returns `None` unless the roster lists `identity`.
     pub fn is_holder(&self, identity: &PublicKey, height: u64) -> Option<bool> {
-        let Share { period, remainder } = self.shares[self.roster.find_index(identity)?];
-        Some(height % u64::from(period) == u64::from(remainder))
+        let index = self.roster.find_index(identity)?;
+        let Share { period, remainder } = self.shares[index];
+        Some(
+            self.roster.nodes[index].is_gateway
+                || height % u64::from(period) == u64::from(remainder),
+        )
     }
 }

@@ -27,6 +27,7 @@ fn build_roster(region_sizes: &[usize]) -> Roster {
         private_peer_count: 0,
         name: None,
         is_archive: false,
+        is_gateway: false,
     };
     Roster { version: 1, nodes: regions.enumerate().map(build_node).collect(), ..Roster::default() }
 }
@@ -38,6 +39,8 @@ fn build_peers(roster: Roster) -> Peers {
         peers: Vec::new(),
         private_peers: Vec::new(),
         observer_slot_count: 0,
+        reserved_observers: Vec::new(),
+        upstream_peers: Vec::new(),
         max_witness_bytes: DEFAULT_MAX_WITNESS_BYTES,
         seed: SEED,
     };

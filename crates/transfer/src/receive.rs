@@ -176,7 +176,10 @@ fn insert_chunk<S: ChunkScheme>(
     let needs_scatter = transfer.scatter.is_some()
         && sender_class == Some(ServiceClass::Preferred)
         && transfer.availability.find_exchange(peer).is_some_and(|it| it.is_complete());
-    if (delivery == Delivery::Scatter && sender_class.is_some()) || needs_scatter {
+    let is_upstream = outbox.links.find_link(peer).is_some_and(|it| it.get_policy().is_upstream);
+    if is_upstream && transfer.lifecycle.has_been_live() {
+        transfer.start_scatter(now, index..index + 1, outbox);
+    } else if (delivery == Delivery::Scatter && sender_class.is_some()) || needs_scatter {
         transfer.forward_chunk(now, peer, index, true, outbox);
     } else if let Some(scatter) = &mut transfer.scatter {
         scatter.add_foreign_chunk(now, index, &outbox.timing);

@@ -69,7 +69,7 @@ impl BlockReport {
             bound_ms: relaxed.map(|relaxed| convert_to_ms(relaxed.get_duration_us())),
             last_node_ms: get_rank_ms(reads.len()),
             // The producer is one of the 2/3.
-            two_thirds_ms: get_rank_ms((run.nodes.len() * 2).div_ceil(3) - 1),
+            two_thirds_ms: get_rank_ms((run.plan.list_members(None).count() * 2).div_ceil(3) - 1),
             last_held_ms: held_times_us.max().and_then(get_latency_ms),
             last_node: reads.last().map(|&(_, node)| node),
             read_percentiles_ms: (0..=20)

@@ -21,6 +21,7 @@ mod violation;
 use witness_scenario::{Plan, ScenarioError};
 
 pub use breakdown::{Breakdown, Laggard, Phase, Shares};
+pub use checks::followers::FollowerGroupReport;
 pub use due::Exemption;
 pub use history::*;
 pub use latency::BlockReport;

@@ -6,11 +6,16 @@ use std::{fs, io};
 use serde::{Deserialize, Serialize};
 
 use crate::breakdown::BreakdownBuilder;
-use crate::checks::{admission, blame, completeness, delivery, flooding, integrity, retention};
+use crate::checks::{
+    admission, blame, completeness, delivery, flooding, followers, integrity, retention,
+};
 use crate::due::Obligation;
 use crate::run::Run;
 use crate::violation::Violations;
-use crate::{BlockReport, Breakdown, ClockOffset, Event, History, Rule, Usage, Violation};
+use crate::{
+    BlockReport, Breakdown, ClockOffset, Event, FollowerGroupReport, History, Rule, Usage,
+    Violation,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
@@ -35,6 +40,9 @@ pub struct Report {
     pub blocks: Vec<BlockReport>,
     /// The blocks that a failover replaced.
     pub replaced_blocks: Vec<BlockReport>,
+    /// One entry for each block and follower group that is due for it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub follower_groups: Vec<FollowerGroupReport>,
     /// `None` if no block has a receiver with a timeline.
     #[serde(default)]
     pub breakdown: Option<Breakdown>,
@@ -70,11 +78,13 @@ impl Report {
         let retained_witness_count = retention::check_retention(run, &mut violations);
 
         let (mut blocks, mut replaced_blocks) = (Vec::<BlockReport>::new(), Vec::new());
+        let mut follower_groups = Vec::new();
         let mut breakdown = BreakdownBuilder::new(run);
         for (block, timeline) in run.plan.blocks.iter().zip(&run.blocks) {
             let Some(publish_us) = timeline.publish_us else { continue };
             let obligation = Obligation::compute(run, block, publish_us);
             delivery::check_delivery(run, &obligation, &mut violations);
+            follower_groups.extend(followers::check_followers(run, &obligation, &mut violations));
             breakdown.add_block(&obligation);
             let relaxed = obligation.relax_deadline();
             relaxed.iter().for_each(|it| delivery::check_bound(run, it, &mut violations));
@@ -105,6 +115,7 @@ impl Report {
             clock_offsets: history.clock_offsets.clone(),
             blocks,
             replaced_blocks,
+            follower_groups,
             breakdown: breakdown.finish(),
         }
     }

@@ -17,6 +17,9 @@ pub struct Usage {
     /// Bytes that the busiest node sent to other nodes, per published byte.
     pub max_upload_ratio: Option<f64>,
     pub busiest_node: Option<NodeIndex>,
+    /// Bytes sent to observers, per gateway and published byte.
+    #[serde(default)]
+    pub gateway_ratio: Option<f64>,
     pub max_rss_mib: Option<f64>,
     /// The mean over nodes, from the first publish call on.
     pub cpu_ms_per_block: Option<f64>,
@@ -55,6 +58,7 @@ impl Counter {
 struct NodeCounters {
     received: Counter,
     sent: Counter,
+    observed: Counter,
     padding: Counter,
     cpu_ms: Counter,
     validator_cpu_ms: Counter,
@@ -87,17 +91,25 @@ impl Samples {
     }
 
     fn add_record(&mut self, record: &Record) {
-        let NodeCounters { received, sent, padding, cpu_ms, validator_cpu_ms, probed_bytes } =
-            &mut self.counters[record.node];
+        let NodeCounters {
+            received,
+            sent,
+            observed,
+            padding,
+            cpu_ms,
+            validator_cpu_ms,
+            probed_bytes,
+        } = &mut self.counters[record.node];
         match record.event {
             Event::ProcessStarted => {
-                for counter in [received, sent, padding, cpu_ms] {
+                for counter in [received, sent, observed, padding, cpu_ms] {
                     counter.last_sample = 0;
                 }
             }
             Event::TrafficSampled(traffic) => {
                 received.add_sample(traffic.payload_received_bytes);
                 sent.add_sample(traffic.payload_sent_bytes);
+                observed.add_sample(traffic.observer_sent_bytes);
                 padding.add_sample(traffic.padding_received_bytes);
             }
             Event::ResourcesSampled(sample) => {
@@ -127,12 +139,13 @@ impl Usage {
             |total: u64, divisor: u64| (divisor > 0).then(|| total as f64 / divisor as f64);
         let has_traffic = sum(|node| node.received) > 0;
         let held_bytes = count_held_bytes(run);
-        let published_bytes = run.plan.blocks.iter().map(|block| block.witness_len).sum();
+        let published_bytes: u64 = run.plan.blocks.iter().map(|block| block.witness_len).sum();
         let busiest_node = (0..counters.len())
             .max_by_key(|&node| counters[node].get_uploaded_bytes())
             .filter(|_| has_traffic);
         let honest_count = (0..run.nodes.len()).filter(|&node| is_honest(run, node)).count();
         let node_block_count = (honest_count * run.blocks.len()) as u64;
+        let gateway_count = run.plan.nodes.iter().filter(|node| node.is_gateway()).count() as u64;
         let peak_rss_kib = resources.iter().map(|(_, it)| it.peak_rss_kib.max(it.rss_kib)).max();
 
         Self {
@@ -141,6 +154,7 @@ impl Usage {
             max_upload_ratio: busiest_node
                 .and_then(|node| divide(counters[node].get_uploaded_bytes(), published_bytes)),
             busiest_node,
+            gateway_ratio: divide(sum(|node| node.observed), gateway_count * published_bytes),
             max_rss_mib: peak_rss_kib.map(convert_to_mib),
             cpu_ms_per_block: divide(sum(|node| node.cpu_ms), node_block_count)
                 .filter(|_| !resources.is_empty()),

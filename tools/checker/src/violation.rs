@@ -40,6 +40,8 @@ pub enum Rule {
     LateHeader,
     LateSchedule,
     UnservedObserver,
+    LateGateway,
+    LateFollower,
     FailedPublish,
     LostPublish,
     LostWitness,
@@ -66,6 +68,8 @@ impl Rule {
             | Self::LateHeader
             | Self::LateSchedule
             | Self::UnservedObserver
+            | Self::LateGateway
+            | Self::LateFollower
             | Self::FailedPublish
             | Self::LostPublish => Promise::P3,
             Self::WrongBytesAfterRestart => Promise::P4,

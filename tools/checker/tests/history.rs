@@ -32,6 +32,7 @@ fn generate_events() -> Vec<(i64, Event)> {
             Event::VerdictSubmitted { block, is_valid: true },
             Event::ChunksServed { block, content, matching_count: 2, mismatching_count: 0 },
             Event::TrafficSampled(Traffic {
+                observer_sent_bytes: 5,
                 payload_received_bytes: noise(1) * 3001,
                 payload_sent_bytes: noise(2) * 3001,
                 padding_received_bytes: noise(3),

@@ -26,6 +26,8 @@ pub struct Scenario {
     pub relay: RelaySection,
     pub groups: Vec<GroupSection>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub follower_groups: Vec<FollowerGroupSection>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub hosts: Vec<HostSection>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub links: Vec<LinkSection>,
@@ -195,6 +197,21 @@ pub struct GroupSection {
     pub core_count: Option<u64>,
     /// Whether the host's packets pass through a tunnel process that uses its cores.
     pub tunnel: Option<bool>,
+    /// The name of the follower group that has these nodes. Omitted: they are validators.
+    pub follower_group: Option<String>,
+}
+
+/// A network with a roster of its own. Its nodes are those of the `groups` that name it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FollowerGroupSection {
+    pub name: String,
+    /// Its first nodes are the gateways. Omitted: 2.
+    pub gateway_count: Option<usize>,
+    /// The name of an earlier follower group that feeds it. Omitted: the validators do.
+    pub upstream: Option<String>,
+    /// The upstream peers of each gateway, drawn from the nearest region. Omitted: 4.
+    pub upstream_peer_count: Option<usize>,
 }
 
 /// Overrides the simulated hardware of `nodes`, of the `producers`, or else of every node.
@@ -222,12 +239,14 @@ pub struct LinkSection {
     pub loss_percent: f64,
 }
 
-/// Either `indexes` alone, or `fraction` with an optional `region` and `select`.
+/// Either `indexes` alone, or `fraction` with an optional `region`, `follower_group` and `select`. The
+/// fraction applies to the validators and to each follower group separately.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeSelection {
     pub fraction: Option<f64>,
     pub region: Option<String>,
+    pub follower_group: Option<String>,
     pub select: Option<SelectionOrder>,
     pub indexes: Option<Vec<usize>>,
 }

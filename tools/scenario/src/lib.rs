@@ -12,6 +12,7 @@ mod disruption;
 mod error;
 mod file;
 mod floor;
+mod followers;
 mod hosts;
 mod inheritance;
 mod keys;

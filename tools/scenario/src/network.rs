@@ -40,6 +40,12 @@ pub struct Node {
     pub peers: Vec<usize>,
     /// The node's `network.private_peers`, ascending.
     pub private_peers: Vec<usize>,
+    /// Index into [`Scenario::follower_groups`]. `None` in the validators' network.
+    pub follower_group: Option<usize>,
+    /// The node's `network.upstream_peers`, ascending. Only a gateway has any.
+    pub upstream_peers: Vec<usize>,
+    /// The node's `network.reserved_observers`, ascending: the gateways that it feeds.
+    pub reserved_observers: Vec<usize>,
 }
 
 impl Node {
@@ -107,10 +113,14 @@ pub(crate) fn build_nodes(
                 has_extensions: true,
                 peers: Vec::new(),
                 private_peers: Vec::new(),
+                follower_group: scenario.find_follower_group(group.follower_group.as_deref()),
+                upstream_peers: Vec::new(),
+                reserved_observers: Vec::new(),
             });
         }
     }
-    assign_sentries(scenario, regions.len(), &mut nodes)?;
+    let validator_count = nodes.partition_point(|node| node.follower_group.is_none());
+    assign_sentries(scenario, regions.len(), &mut nodes[..validator_count])?;
     let base_count =
         apply_fraction(scenario.relay.base_protocol_fraction.unwrap_or(0.0), nodes.len());
     let mut rng = derive_rng(scenario.seed, "base protocol", &[]);
@@ -129,7 +139,7 @@ pub(crate) fn build_nodes(
         nodes[first].peers.push(second);
         nodes[second].peers.push(first);
     }
-    assign_observed_members(scenario, &mut nodes);
+    assign_observed_members(scenario, &mut nodes[..validator_count]);
     for node in &mut nodes {
         node.peers.sort_unstable();
         node.private_peers.sort_unstable();

@@ -4,6 +4,7 @@ use rand::Rng;
 
 use crate::chain::build_chain;
 use crate::disruption::resolve_disruptions;
+use crate::followers::assign_upstream_peers;
 use crate::network::{build_links, build_nodes, list_regions};
 use crate::random::{derive_bytes, derive_rng};
 use crate::validation::validate_scenario;
@@ -44,7 +45,8 @@ impl Plan {
         let disruptions = resolve_disruptions(&scenario)?;
         let regions = list_regions(&scenario);
         let links = build_links(&scenario, &regions);
-        let nodes = build_nodes(&scenario, &regions)?;
+        let mut nodes = build_nodes(&scenario, &regions)?;
+        assign_upstream_peers(&scenario, &links, &mut nodes)?;
         let (blocks, schedule_updates) = build_chain(&scenario, &regions, &nodes, &disruptions)?;
         let plan = Self { scenario, regions, links, nodes, blocks, schedule_updates, disruptions };
         plan.check_rosters()?;
@@ -114,6 +116,10 @@ impl Plan {
     /// Whether a connection between two nodes is configured or could be dialed.
     pub fn can_connect(&self, first_node: usize, second_node: usize) -> bool {
         let (first, second) = (&self.nodes[first_node], &self.nodes[second_node]);
+        if first.follower_group != second.follower_group {
+            return first.upstream_peers.contains(&second_node)
+                || second.upstream_peers.contains(&first_node);
+        }
         if self.is_managed() && !first.is_private && !second.is_private {
             return first_node != second_node;
         }

@@ -35,16 +35,16 @@ impl<'a> ProducerPool<'a> {
                 "node {index} cannot produce, because nodes.indexes or omitted_indexes names it"
             );
             require!(
-                nodes[*index].has_validator,
+                nodes[*index].has_validator && nodes[*index].follower_group.is_none(),
                 "chain.producer_indexes",
-                "node {index} cannot produce, because it is a sentry without headers"
+                "node {index} cannot produce, because it is a follower or a sentry without headers"
             );
         }
         let mut candidates = Vec::new();
         for (region_index, region) in regions.iter().enumerate() {
             let mut members: Vec<&Node> = (nodes.iter())
                 .filter(|node| node.region_index == region_index && !named.contains(&node.index))
-                .filter(|node| node.has_validator)
+                .filter(|node| node.has_validator && node.follower_group.is_none())
                 .filter(|node| {
                     scenario.chain.private_producers.is_none_or(|value| value == node.is_private)
                 })
@@ -55,6 +55,7 @@ impl<'a> ProducerPool<'a> {
                 .filter(|disruption| disruption.end_ms.is_none())
                 .map(|disruption| &disruption.selection)
                 .filter(|selection| selection.region.as_ref().is_none_or(|name| name == region))
+                .filter(|selection| selection.follower_group.is_none())
                 .filter_map(|selection| selection.fraction)
                 .sum();
             let kept_count = (members.len() as f64 * (1.0 - reserved_fraction)) as usize;

@@ -18,22 +18,26 @@ impl crate::Scenario {
 impl Plan {
     pub(crate) fn check_rosters(&self) -> Result<(), ScenarioError> {
         let is_empty = |roster_index: &usize| {
-            self.nodes.iter().all(|it| it.is_private || self.is_omitted(it.index, *roster_index))
+            self.list_networks().any(|network| {
+                let mut sources = (self.list_members(network))
+                    .filter(|it| !it.is_private && (network.is_none() || it.is_gateway()));
+                sources.all(|it| self.is_omitted(it.index, *roster_index))
+            })
         };
         (0..self.scenario.rosters.len()).find(is_empty).map_or(Ok(()), |index| {
             let key = format!("rosters[{index}].omitted_indexes");
-            Err(ScenarioError::new(key, "must leave at least one public node"))
+            Err(ScenarioError::new(
+                key,
+                "must leave at least one public node, and one gateway of each follower group",
+            ))
         })
     }
 
-    /// Returns the roster of the nodes' `roster_file`. `get_address` takes a node index.
-    pub fn build_roster(&self, keys: &PublicKeys, get_address: impl Fn(usize) -> String) -> Roster {
-        self.build_roster_at(0, keys, get_address)
-    }
-
-    /// Returns `rosters[roster_index]`, which has version `roster_index + 1`.
-    pub fn build_roster_at(
+    /// Returns `rosters[roster_index]` of the validators or of a `follower_group`. It has version
+    /// `roster_index + 1`. `get_address` takes a node index.
+    pub fn build_roster(
         &self,
+        follower_group: Option<usize>,
         roster_index: usize,
         keys: &PublicKeys,
         get_address: impl Fn(usize) -> String,
@@ -49,6 +53,7 @@ impl Plan {
             private_peer_count: node.private_peers.len() as u32,
             name: None,
             is_archive: false,
+            is_gateway: node.is_gateway(),
         };
         let is_listed =
             |node: &&Node| !node.is_private && !self.is_omitted(node.index, roster_index);
@@ -58,7 +63,7 @@ impl Plan {
             effective_height: section.map_or(0, |section| section.effective_height),
             deadline_ms: self.scenario.deadline_ms,
             max_witness_mib: self.scenario.relay.max_witness_mib,
-            nodes: self.nodes.iter().filter(is_listed).map(build_entry).collect(),
+            nodes: self.list_members(follower_group).filter(is_listed).map(build_entry).collect(),
             ..Roster::default()
         }
     }
@@ -78,7 +83,8 @@ impl Plan {
 
     /// Whether no roster lists `node`, and the relays admit such nodes.
     pub fn is_observer(&self, node: usize) -> bool {
-        !self.nodes[node].is_private && self.scenario.is_observer(node)
+        let Node { is_private, follower_group, .. } = self.nodes[node];
+        !is_private && follower_group.is_none() && self.scenario.is_observer(node)
     }
 
     /// Returns when the roster in effect omits `node`. `i64::MIN` and `i64::MAX` are open ends.

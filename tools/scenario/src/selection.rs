@@ -122,14 +122,31 @@ impl Plan {
             let indexes: BTreeSet<usize> = indexes.iter().copied().collect();
             return indexes.difference(excluded).copied().collect();
         }
+        let named_group = self.scenario.find_follower_group(selection.follower_group.as_deref());
+        let mut selected: Vec<usize> = (self.list_networks())
+            .filter(|network| named_group.is_none() || *network == named_group)
+            .flat_map(|it| self.select_fraction(key, selection, it, excluded, observations))
+            .collect();
+        selected.sort_unstable();
+        selected
+    }
+
+    fn select_fraction(
+        &self,
+        key: &str,
+        selection: &NodeSelection,
+        follower_group: Option<usize>,
+        excluded: &BTreeSet<usize>,
+        observations: &Observations,
+    ) -> Vec<usize> {
         let region_index = selection.region.as_ref().map(|name| find_region(&self.regions, name));
-        let mut candidates: Vec<usize> = (self.nodes.iter())
+        let mut candidates: Vec<usize> = (self.list_members(follower_group))
             .filter(|node| region_index.is_none_or(|index| index == node.region_index))
             .map(|node| node.index)
             .collect();
         let count = apply_fraction(selection.fraction.unwrap_or_default(), candidates.len());
         // The sorts are stable, so the shuffle also breaks their ties.
-        candidates.shuffle(&mut derive_rng(self.scenario.seed, key, &[]));
+        candidates.shuffle(&mut derive_rng(self.scenario.seed, key, follower_group.as_slice()));
         candidates.retain(|index| !excluded.contains(index));
         match selection.select {
             Some(SelectionOrder::Busiest) => candidates.sort_by_key(|&index| {
@@ -141,7 +158,6 @@ impl Plan {
             None => {}
         }
         candidates.truncate(count);
-        candidates.sort_unstable();
         candidates
     }
 }

@@ -6,6 +6,7 @@ use std::fmt::Display;
 use witness_protocol::limits::DEFAULT_MAX_WITNESS_BYTES;
 
 use crate::error::require;
+use crate::followers::{check_follower_group, validate_follower_groups};
 use crate::hosts::validate_hosts;
 use crate::{NodeSelection, Scenario, ScenarioError, TopologyKind, WitnessSizes};
 
@@ -44,6 +45,7 @@ pub(crate) fn check_cpu(
 
 pub(crate) fn validate_scenario(scenario: &Scenario) -> Result<(), ScenarioError> {
     validate_groups(scenario)?;
+    validate_follower_groups(scenario)?;
     validate_hosts(scenario)?;
     validate_links(scenario)?;
     validate_topology(scenario)?;
@@ -237,16 +239,23 @@ pub(crate) fn validate_selection(
     selection: &NodeSelection,
 ) -> Result<(), ScenarioError> {
     match selection {
-        NodeSelection { indexes: Some(indexes), fraction: None, region: None, select: None } => {
-            check_indexes(scenario, &format!("{key}.indexes"), indexes)
-        }
-        NodeSelection { indexes: None, fraction: Some(fraction), region, .. } => {
+        NodeSelection {
+            indexes: Some(indexes),
+            fraction: None,
+            region: None,
+            follower_group: None,
+            select: None,
+        } => check_indexes(scenario, &format!("{key}.indexes"), indexes),
+        NodeSelection {
+            indexes: None, fraction: Some(fraction), region, follower_group, ..
+        } => {
+            check_follower_group(&scenario.follower_groups, key, follower_group.as_deref())?;
             check_range(&format!("{key}.fraction"), *fraction, 0.0, 1.0)?;
             region.iter().try_for_each(|name| check_region(scenario, key, name))
         }
         _ => Err(ScenarioError::new(
             key,
-            "expected indexes alone, or fraction with an optional region and select",
+            "expected indexes alone, or fraction with an optional region, follower_group and select",
         )),
     }
 }

@@ -29,8 +29,8 @@ pub struct Setup {
     /// The sequence and commitment of each block that a crash of its producer may interrupt.
     pub interrupted_blocks: BTreeMap<CommitmentId, (usize, Commitment)>,
     block_sequences: HashMap<Hash, usize>,
-    /// By the scenario's roster index. Empty unless the topology is managed.
-    pub rosters: Vec<Arc<Roster>>,
+    /// By follower group and the scenario's roster index. Empty unless the topology is managed.
+    rosters: BTreeMap<(Option<usize>, usize), Arc<Roster>>,
     /// The virtual time of the first publish call.
     origin: Nanos,
 }
@@ -52,7 +52,7 @@ impl Setup {
                 .iter()
                 .map(|it| (Hash(it.block_hash), it.sequence))
                 .collect(),
-            rosters: Vec::new(),
+            rosters: BTreeMap::new(),
             origin: STARTUP_DURATION + plan.get_start_ms().unsigned_abs() * MILLISECOND,
             plan,
         };
@@ -66,12 +66,20 @@ impl Setup {
         }
         if setup.plan.is_managed() {
             for index in 0..setup.plan.scenario.rosters.len().max(1) {
-                let roster = setup.plan.build_roster_at(index, &setup.keys, format_address);
-                roster.validate()?;
-                setup.rosters.push(Arc::new(roster));
+                for network in setup.plan.list_networks() {
+                    let roster =
+                        setup.plan.build_roster(network, index, &setup.keys, format_address);
+                    roster.validate()?;
+                    setup.rosters.insert((network, index), Arc::new(roster));
+                }
             }
         }
         Ok(setup)
+    }
+
+    /// Returns the roster with `roster_index` of the network of `node`, if that has rosters.
+    pub fn find_roster(&self, node: usize, roster_index: usize) -> Option<Arc<Roster>> {
+        self.rosters.get(&(self.plan.nodes[node].follower_group, roster_index)).cloned()
     }
 
     /// Converts a time of the plan. Times before the start of the simulation become 0.
@@ -130,7 +138,7 @@ impl Setup {
     /// `start_count` makes each process of a node choose other random peers.
     pub fn build_node_config(&self, index: usize, start_count: usize) -> NodeConfig {
         let (node, relay) = (&self.plan.nodes[index], &self.plan.scenario.relay);
-        let roster = self.rosters.first().cloned().filter(|_| !node.is_private);
+        let roster = self.find_roster(index, 0).filter(|_| !node.is_private);
         let build_peer = |&peer: &usize| PeerAddress {
             identity: self.keys.identities[peer],
             address: format_address(peer),
@@ -152,6 +160,10 @@ impl Setup {
                 .map_or(DEFAULT_MAX_WITNESS_BYTES, |mib| mib << 20),
             deadline_ms: self.plan.scenario.deadline_ms.unwrap_or(DEFAULT_DEADLINE_MS),
             observer_slot_count: relay.observer_slots.filter(|_| !node.is_private).unwrap_or(0),
+            reserved_observers: (node.reserved_observers.iter())
+                .map(|&peer| self.keys.identities[peer])
+                .collect(),
+            upstream_peers: node.upstream_peers.iter().map(build_peer).collect(),
             is_standalone: !self.plan.is_managed(),
             roster_exchange: Default::default(),
             extensions: if node.has_extensions {

@@ -171,6 +171,11 @@ impl CommitmentStore {
         self.confirm_heights(now);
     }
 
+    /// If true, a majority of peers that are catching up themselves is no quorum.
+    pub fn set_needs_ready_peer(&mut self, needs_ready_peer: bool) {
+        self.catch_up.set_needs_ready_peer(needs_ready_peer);
+    }
+
     /// Replaces the limits. If one is raised, the commitments that it refused are requested again.
     pub fn set_witness_limits(&mut self, now: Timestamp, limits: WitnessLimits) {
         let is_raised = limits.exceeds_at_any_height(&self.witness_limits);

@@ -142,6 +142,10 @@ impl CatchUp {
         }
     }
 
+    pub fn set_needs_ready_peer(&mut self, needs_ready_peer: bool) {
+        self.tallies.needs_ready_peer = needs_ready_peer;
+    }
+
     pub fn set_pending_peers(&mut self, identities: &BTreeSet<PublicKey>) {
         identities.iter().for_each(|identity| self.tallies.update_peer(*identity, |_| {}));
         self.tallies.update_peers(|identity, peer| peer.is_pending = identities.contains(identity));

@@ -119,6 +119,8 @@ pub(super) struct Tallies {
     /// Below it, the network has no other public node, so the known peers are no voters.
     pub first_shared_height: u64,
     pub timer: Timer,
+    /// Only a ready peer is a quorum. A majority of followers knows nothing of the validators' network.
+    pub needs_ready_peer: bool,
     is_private_wait_over: bool,
     /// An input of the rules has changed since the caller cleared it.
     pub is_changed: bool,
@@ -206,6 +208,7 @@ impl Tallies {
             heights: Heights::ALL,
             counts: Counts::default(),
             knows_voters: self.voter_role.is_some(),
+            needs_ready_peer: self.needs_ready_peer,
             is_private_wait_over: !self.timer.is_running(0, PRIVATE_TIMEOUT_US),
         };
         let mut tallies = Vec::with_capacity(self.differences.len() + 1);
@@ -227,6 +230,7 @@ pub(super) struct Tally {
     pub heights: Heights,
     counts: Counts,
     knows_voters: bool,
+    needs_ready_peer: bool,
     is_private_wait_over: bool,
 }
 
@@ -270,7 +274,8 @@ impl Tally {
     /// A quorum is one ready peer, or a majority of the voters that have each heard a majority of
     /// theirs. A whole network starts in the second way.
     pub fn has_quorum(&self, is_recovering: bool) -> bool {
-        let has_votes = self.has_any(Count::Ready) || self.has_informed_majority();
+        let has_votes =
+            self.has_any(Count::Ready) || (!self.needs_ready_peer && self.has_informed_majority());
         (self.knows_voters && !self.has_any(Count::Voter))
             || (has_votes && (!is_recovering || self.get_recovery_hop_limit() == 0))
     }

@@ -30,6 +30,7 @@ pub fn build_roster(
         private_peer_count: 0,
         name: None,
         is_archive: false,
+        is_gateway: false,
     };
     let nodes = indexes.into_iter().map(build_node).collect();
     Roster { version, effective_height, nodes, ..Roster::default() }
@@ -42,6 +43,8 @@ pub fn build_config(node_count: usize) -> PeersConfig {
         peers: Vec::new(),
         private_peers: Vec::new(),
         observer_slot_count: 0,
+        reserved_observers: Vec::new(),
+        upstream_peers: Vec::new(),
         max_witness_bytes: DEFAULT_MAX_WITNESS_BYTES,
         seed: [7; 32],
     }

@@ -35,7 +35,7 @@ impl<S: ChunkScheme> Node<S> {
     pub(super) fn get_lookup_service(&self, peer: PeerKey) -> LookupService {
         match self.peers.get_role(peer) {
             _ if self.is_followed(peer) => LookupService::Follow,
-            PeerRole::Private | PeerRole::Configured => LookupService::Forward,
+            PeerRole::Private | PeerRole::Configured | PeerRole::Upstream => LookupService::Forward,
             _ => LookupService::Reply,
         }
     }

@@ -2,6 +2,7 @@
 //! outputs to the others and to the driver. It has no rule of its own.
 
 mod chain;
+mod followers;
 mod outputs;
 mod queries;
 mod rosters;
@@ -17,15 +18,17 @@ use witness_commitment::{CommitmentId, PublicKey};
 use witness_commitment_store::limits::COMMITMENTS_MAX;
 use witness_commitment_store::{BodyState, CommitmentStore, StoreConfig, WitnessLimits};
 use witness_peers::{Peers, PeersConfig};
-use witness_primitives::{FrameClass, MILLISECOND_US, PeerKey, PeerSet, SECOND_US};
+use witness_primitives::{FrameClass, MILLISECOND_US, PeerKey, PeerMap, PeerSet, SECOND_US};
 use witness_roster_exchange::RosterExchange;
 use witness_transfer::{TransferConfig, Transfers};
 use witness_wire::{
     Announce, Extensions, Hello, Offer, Progress, RECORD_OVERHEAD_LEN, Request, get_frame_len,
 };
 
+pub use self::followers::FollowerReport;
 use crate::chain_feed::ChainFeed;
 use crate::forecast_ledger::ForecastLedger;
+use crate::observer_load::ObserverLoad;
 use crate::publish_watch::PublishWatch;
 use crate::timelines::Timelines;
 use crate::topology::Topology;
@@ -53,6 +56,9 @@ pub struct Node<S: ChunkScheme> {
     trusted_turn_errors: BTreeMap<PublicKey, ChainError>,
     /// See [`Self::get_final_header_height`].
     final_header_height: Option<u64>,
+    /// The limit on `witness_len` that each upstream peer reports.
+    upstream_limits: PeerMap<u64>,
+    observer_load: ObserverLoad,
     publish_watch: PublishWatch,
     forecast_ledger: ForecastLedger,
     timelines: Timelines,
@@ -92,6 +98,8 @@ impl<S: ChunkScheme> Node<S> {
             peers: config.peers.clone(),
             private_peers: config.private_peers.clone(),
             observer_slot_count: config.observer_slot_count,
+            reserved_observers: config.reserved_observers.clone(),
+            upstream_peers: config.upstream_peers.clone(),
             max_witness_bytes: config.max_witness_bytes,
             seed: config.seed,
         };
@@ -126,6 +134,8 @@ impl<S: ChunkScheme> Node<S> {
             chain_feed: ChainFeed::default(),
             trusted_turn_errors: BTreeMap::new(),
             final_header_height: None,
+            upstream_limits: PeerMap::new(),
+            observer_load: ObserverLoad::default(),
             publish_watch: PublishWatch::default(),
             forecast_ledger: ForecastLedger::default(),
             timelines: Timelines::default(),
@@ -186,7 +196,9 @@ impl<S: ChunkScheme> Node<S> {
         if extensions.contains(Extensions::SEGMENT) {
             self.store.enable_segments(now, peer);
         }
-        if extensions.contains(Extensions::ROSTER) {
+        if extensions.contains(Extensions::ROSTER)
+            && self.peers.get_role(peer) != PeerRole::Upstream
+        {
             self.roster_exchange.add_peer(&self.peers, peer);
         }
     }
@@ -374,6 +386,7 @@ impl<S: ChunkScheme> Node<S> {
                 self.actions.push_back(Action::PublishUnreached(id.height));
             }
             self.charge_forecasts(now);
+            self.update_observer_load(now);
             self.route_outputs(now);
             for peer in Vec::from_iter(self.restricted_peers.iter()) {
                 self.update_standing(now, peer);

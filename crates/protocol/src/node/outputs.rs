@@ -55,6 +55,7 @@ impl<S: ChunkScheme> Node<S> {
                     self.transfers.remove_peer(now, peer);
                     self.topology.remove_peer(peer);
                     self.restricted_peers.remove(peer);
+                    self.upstream_limits.remove(peer);
                 }
             }
             // The next output may free the key of a peer for which frames are queued.
@@ -163,6 +164,7 @@ impl<S: ChunkScheme> Node<S> {
                 TransferOutput::BodyCompleted(commitment) => {
                     let id = commitment.compute_id();
                     self.counters.bodies_completed += 1;
+                    self.observer_load.record_witness(commitment.witness_len);
                     self.timelines.record_completion(now, &id);
                     self.sample_waits(now);
                     self.actions.push_back(Action::BodyCompleted(commitment));
@@ -216,6 +218,9 @@ impl<S: ChunkScheme> Node<S> {
             announcement.and_then(|it| it.commitment.get_chunk_len(index)).unwrap_or(0) as u64;
         self.counters.chunk_bytes_sent += len;
         self.peers.record_sent_chunk(peer, len);
+        if self.peers.get_role(peer) == PeerRole::Observer {
+            self.counters.observer_bytes_sent += len;
+        }
         if self.timelines.record_sent_chunk(now, (id, index), len) {
             self.sample_waits(now);
         }

@@ -81,6 +81,9 @@ impl<S: ChunkScheme> Node<S> {
         peer: PeerKey,
         message: RosterMessage,
     ) -> Result<FrameClass, Box<Offense>> {
+        if self.peers.get_role(peer) == PeerRole::Upstream {
+            return Ok(self.receive_upstream_roster_message(peer, message));
+        }
         let result = self.roster_exchange.handle_message(now, &mut self.peers, peer, message);
         result.map_err(|offense| Box::new(Offense::MalformedFrame { reason: offense.to_string() }))
     }
@@ -96,16 +99,18 @@ impl<S: ChunkScheme> Node<S> {
         let (own, shared): (Vec<_>, Vec<_>) = (self.peers.get_rosters().iter_rosters())
             .partition(|it| it.nodes.iter().all(|node| node.identity == self.config.identity));
         let heights = shared.iter().map(|roster| roster.effective_height);
-        heights.min().filter(|_| !own.is_empty() && self.config.peers.is_empty()).unwrap_or(0)
+        let is_alone = !own.is_empty() && self.config.peers.is_empty() && !self.is_follower();
+        heights.min().filter(|_| is_alone).unwrap_or(0)
     }
 
-    /// No roster removes a configured peer.
+    /// No roster removes a configured or an upstream peer.
     pub(super) fn apply_removal_heights(&mut self, now: Timestamp) {
         let own_height = self.peers.get_rosters().find_removal_height(&self.config.identity);
         self.store.set_own_removal_height(own_height.filter(|_| self.config.peers.is_empty()));
         self.store.set_removal_heights(now, |identity| {
             let height = self.peers.get_rosters().find_removal_height(identity);
-            height.filter(|_| self.config.peers.iter().all(|peer| peer.identity != *identity))
+            let mut permanent_peers = self.config.peers.iter().chain(&self.config.upstream_peers);
+            height.filter(|_| permanent_peers.all(|peer| peer.identity != *identity))
         });
     }
 
@@ -121,6 +126,7 @@ impl<S: ChunkScheme> Node<S> {
         for (first_height, witness_len_max) in received_limits {
             limits.set_limit_from(first_height, witness_len_max);
         }
+        self.store.set_needs_ready_peer(self.is_follower());
         self.store.set_witness_limits(now, limits);
         let is_starting = self.store.get_waiting_for().is_some();
         self.transfers.set_config(self.topology.apply_rosters(

@@ -10,6 +10,7 @@ mod evicted_bodies;
 mod excess_commitments;
 mod false_claims;
 mod floods;
+mod followers;
 mod forecast_floods;
 mod harness;
 mod missed_witnesses;

@@ -22,6 +22,7 @@ use super::{Api, ApiError, ApiState, Cause, run_blocking};
 use crate::config_warnings::{check_membership, describe_small_segments};
 use crate::driver_handle::Command;
 use crate::engine_handle::RelayNode;
+use crate::followers;
 use crate::metrics::{METRICS_CONTENT_TYPE, Snapshot};
 use crate::storage::DISK_ADVICE;
 
@@ -191,6 +192,11 @@ fn list_warnings(api: &Api, status: &NodeStatus, refusal: Option<String>) -> Vec
         let roster = node.get_roster().map(Arc::as_ref);
         check_membership(&api.relay.network_config, &node.get_config().identity, roster)
     }));
+    warnings.extend(
+        api.relay
+            .engine
+            .query_node(|node| followers::list_warnings(&api.relay.network_config, node)),
+    );
     warnings.extend(api.relay.records.get_error().map(|error| format!("{error}: {DISK_ADVICE}")));
     warnings.extend(api.get_stall_warning());
     warnings.extend(api.relay.body_queue.get_error());

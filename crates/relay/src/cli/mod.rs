@@ -4,6 +4,7 @@ mod chain;
 mod connection;
 mod evidence;
 mod init;
+mod init_group;
 mod key;
 mod node;
 mod output;

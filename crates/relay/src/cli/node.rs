@@ -117,6 +117,7 @@ fn check_config(config: &Config, is_strict: bool) -> Result<()> {
         rows.extend(signer.producers.iter().map(|key| ("producer", key.to_string())));
     }
     rows.extend(network.peers.iter().map(|peer| ("peer", peer.clone().into())));
+    rows.extend(network.upstream_peers.iter().map(|peer| ("upstream peer", peer.clone().into())));
     rows.extend(network.private_peers.iter().map(|peer| ("private peer", peer.to_string())));
     let rosters = files.roster.iter().chain(stored_roster.as_deref());
     let roster = rosters.max_by_key(|roster| roster.version);

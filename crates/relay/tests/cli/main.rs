@@ -2,6 +2,7 @@
 
 mod configuration;
 mod evidence;
+mod followers;
 mod references;
 mod secrets;
 

@@ -12,6 +12,7 @@ mod disk_reads;
 mod disk_share;
 mod durability;
 mod floods;
+mod followers;
 mod headers;
 mod hosts;
 mod memory;

@@ -22,6 +22,7 @@ fn build_roster(network: &Network, version: u64, indexes: &[usize]) -> Roster {
         private_peer_count: 0,
         name: None,
         is_archive: false,
+        is_gateway: false,
     };
     Roster { version, nodes: indexes.iter().map(build_node).collect(), ..Roster::default() }
 }

@@ -48,6 +48,7 @@ async fn keeps_schedule_roster_finality_evidence_and_witness_after_sigkill() {
         private_peer_count: 0,
         name: None,
         is_archive: false,
+        is_gateway: false,
     }];
     let roster = Roster { version: 4, nodes, ..Roster::default() };
     node.client.put_roster(&roster).await.unwrap();

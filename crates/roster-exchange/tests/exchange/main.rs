@@ -45,6 +45,7 @@ fn build_roster(version: u64, node_count: usize, signers: &[usize]) -> Roster {
         private_peer_count: 0,
         name: None,
         is_archive: false,
+        is_gateway: false,
     };
     let nodes = (0..node_count).map(build_node).collect();
     let mut roster = Roster { version, nodes, ..Roster::default() };
@@ -100,6 +101,8 @@ impl Network {
             peers: Vec::new(),
             private_peers: Vec::new(),
             observer_slot_count: self.observer_slot_count,
+            reserved_observers: Vec::new(),
+            upstream_peers: Vec::new(),
             max_witness_bytes: DEFAULT_MAX_WITNESS_BYTES,
             seed: [index as u8; 32],
         };

@@ -131,7 +131,8 @@ impl Scheduler {
         let is_private = link.get_policy().service_class == ServiceClass::Preferred;
         let is_shared_source = (is_live && !link.supports_push())
             || (is_private && (!is_live || exchange.was_origin()));
-        if exchange.is_complete() && is_shared_source {
+        // So can the upstream peers for all gateways of a group.
+        if (exchange.is_complete() && is_shared_source) || link.get_policy().is_upstream {
             // In index order, peers that reach the same index would repeat each other from there on.
             candidates.shuffle(&mut self.random);
             candidates.sort_by_key(|index| Reverse(availability.get_holder_count(*index)));

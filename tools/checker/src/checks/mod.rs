@@ -5,5 +5,6 @@ pub(crate) mod blame;
 pub(crate) mod completeness;
 pub(crate) mod delivery;
 pub(crate) mod flooding;
+pub(crate) mod followers;
 pub(crate) mod integrity;
 pub(crate) mod retention;

@@ -2,7 +2,7 @@
 //!
 //! A node is due if it is honest, has no outage from 2 s before the publish call until the
 //! deadline, has the schedule and a link that is fast enough, and is joined to the producer by
-//! such nodes. The producer is not due for its own block.
+//! such nodes. The producer is not due for its own block. Followers have bounds of their own.
 
 mod slow_links;
 
@@ -20,7 +20,7 @@ use crate::run::{BlockTimeline, NEVER_US, Run, Upload, has_overlap};
 /// A held witness is readable this long after a late header.
 const HEADER_GRACE_US: i64 = 250_000;
 pub(crate) const RECOVERY_US: i64 = RECOVERY_MS * 1000;
-const FAULTY_PERCENT_MAX: usize = 20;
+pub(crate) const FAULTY_PERCENT_MAX: usize = 20;
 
 /// Why the deadline does not apply to a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -122,6 +122,16 @@ impl<'a> Obligation<'a> {
             && self.is_cached_until(node, time_us)
     }
 
+    /// Whether a follower has the schedule, a fast enough link, and no other fault until `time_us`.
+    pub fn can_receive_until(&self, node: NodeIndex, time_us: i64) -> bool {
+        let (timeline, period) = (&self.run.nodes[node], self.publish_us - RECOVERY_US..time_us);
+        time_us < self.descheduled_us
+            && !timeline.has_outage_during(&period)
+            && timeline.throttles.iter().all(|throttle| !has_overlap(&throttle.0, &period))
+            && self.find_late_schedule_us(node).is_none()
+            && !self.is_too_slow(self.run.plan, node)
+    }
+
     /// Returns when the node got the block's schedule, if a fault delayed that past the publish.
     pub fn find_late_schedule_us(&self, node: NodeIndex) -> Option<i64> {
         let timeline = Some(&self.run.nodes[node]).filter(|it| it.has_schedule_delay)?;
@@ -182,6 +192,7 @@ impl<'a> Obligation<'a> {
             .map(|node| {
                 !self.run.nodes[node].has_outage_during(&self.get_window_with_recovery())
                     && self.find_late_schedule_us(node).is_none()
+                    && plan.nodes[node].follower_group.is_none()
             })
             .collect();
         let mut is_usable: Vec<bool> =
@@ -205,7 +216,9 @@ impl<'a> Obligation<'a> {
             Some(Exemption::NoConnectedNode)
         } else if due.is_empty() || framed_floor_ms * 1e3 > self.get_duration_us() as f64 {
             Some(Exemption::LinksTooSlow)
-        } else if self.count_faulty_nodes() * 100 > plan.nodes.len() * FAULTY_PERCENT_MAX {
+        } else if self.count_faulty_nodes() * 100
+            > plan.list_members(None).count() * FAULTY_PERCENT_MAX
+        {
             Some(Exemption::TooManyFaults)
         } else {
             None
@@ -290,7 +303,8 @@ impl<'a> Obligation<'a> {
                 .filter(|period| has_overlap(period, &window))
                 .collect()
         };
-        let members = (0..self.run.nodes.len()).filter(|&node| !self.run.plan.is_observer(node));
+        let members = self.run.plan.list_members(None).map(|node| node.index);
+        let members = members.filter(|&node| !self.run.plan.is_observer(node));
         let faulty_nodes: Vec<_> = members.map(list_periods).filter(|it| !it.is_empty()).collect();
         let count_at = |time_us: i64| {
             let contains_time = |period: &Range<i64>| period.contains(&time_us);

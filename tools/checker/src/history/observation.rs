@@ -19,6 +19,7 @@ impl From<Counters> for Traffic {
             payload_sent_bytes: counters.chunk_bytes_sent,
             padding_received_bytes: counters.padding_bytes_received,
             padding_sent_bytes: counters.padding_bytes_sent,
+            observer_sent_bytes: counters.observer_bytes_sent,
         }
     }
 }

@@ -157,6 +157,9 @@ pub struct Traffic {
     pub payload_sent_bytes: u64,
     pub padding_received_bytes: u64,
     pub padding_sent_bytes: u64,
+    /// The part of `payload_sent_bytes` that went to observers, including gateways.
+    #[serde(default)]
+    pub observer_sent_bytes: u64,
 }
 
 /// Resource use of the relay process, as the operating system reports it.

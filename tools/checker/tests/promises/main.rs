@@ -6,6 +6,7 @@ mod completeness;
 mod delivery;
 mod fixture;
 mod flooding;
+mod followers;
 mod integrity;
 mod retention;
 mod usage;

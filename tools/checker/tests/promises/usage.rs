@@ -11,6 +11,7 @@ const PUBLISHED_BYTES: u64 = 4 * (20 << 20);
 fn sums_counters_across_restarts_and_keeps_padding_apart() {
     let mut fixture = Fixture::new(&build_fault("crash", &[3], "at_ms = 9000, duration_ms = 1000"));
     let traffic = Traffic {
+        observer_sent_bytes: 0,
         payload_received_bytes: PUBLISHED_BYTES,
         payload_sent_bytes: PUBLISHED_BYTES,
         padding_received_bytes: PUBLISHED_BYTES / 10,

@@ -5,6 +5,7 @@
 
 mod disruptions;
 mod family;
+mod followers;
 mod measurement;
 mod networks;
 mod scenario;

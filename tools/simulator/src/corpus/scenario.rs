@@ -8,6 +8,7 @@ use witness_scenario::{
 };
 
 use super::disruptions::{add_disruptions, choose_item};
+use super::followers::add_follower_groups;
 use super::networks::{Network, list_regions};
 use super::{Case, Family};
 use crate::calibration::FRAMING_FACTOR;
@@ -55,13 +56,15 @@ fn draw_scenario(family: Family, node_count: usize, rng: &mut impl Rng) -> Scena
     let host = build_host(family);
     let attack_probability = match family {
         Family::Failures | Family::EverySecond => Some(0.0),
-        Family::Sentries | Family::Mesh => Some(1.0 / 3.0),
+        Family::Sentries | Family::Mesh | Family::Followers => Some(1.0 / 3.0),
         Family::Attacks => Some(1.0),
         _ => None,
     };
+    let follower_count = if family == Family::Followers { node_count / 2 } else { 0 };
+    let node_count = node_count - follower_count;
     let Network { groups, links } = match attack_probability {
-        Some(_) => Network::draw(node_count, &host, rng),
-        None => Network::build_reference(node_count, &host),
+        Some(_) if node_count >= Case::NODE_COUNT_MIN => Network::draw(node_count, &host, rng),
+        _ => Network::build_reference(node_count, &host),
     };
     let regions = list_regions(&groups);
     let chain = ChainSection {
@@ -75,6 +78,9 @@ fn draw_scenario(family: Family, node_count: usize, rng: &mut impl Rng) -> Scena
     let mut scenario = Scenario { chain, topology, groups, links, ..Scenario::default() };
     if let Some(probability) = attack_probability {
         add_disruptions(&mut scenario, probability, rng);
+    }
+    if follower_count > 0 {
+        add_follower_groups(&mut scenario, follower_count, rng);
     }
     let sizes_kib = draw_witness_sizes_kib(family, &scenario, rng);
     let chain = &mut scenario.chain;

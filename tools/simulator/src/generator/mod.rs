@@ -212,6 +212,7 @@ impl Generator {
         }
         let group = &scenario.groups[self.rng.random_range(0..scenario.groups.len())];
         NodeSelection {
+            follower_group: None,
             fraction: Some(self.choose(&[0.05, 0.1, 0.1, 0.2, 0.2, 0.5])),
             region: self.rng.random_bool(0.2).then(|| group.region.clone()),
             select: self.choose(&[

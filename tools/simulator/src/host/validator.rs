@@ -253,7 +253,9 @@ impl Host {
                 self.advance_reads(None, context);
             }
             Input::Roster(index) => {
-                let (roster, version) = (setup.rosters[index].clone(), index as u64 + 1);
+                let roster =
+                    setup.find_roster(context.node, index).expect("the topology is managed");
+                let version = roster.version;
                 if relay.call_node(now, |node, now| node.update_roster(now, roster)).is_ok() {
                     self.recorder.record_event(now, HistoryEvent::RosterSubmitted { version });
                 }

@@ -1,6 +1,6 @@
 //! The summary for a terminal. Its last line is for programs.
 
-use witness_checker::{BlockReport, Exemption, Report};
+use witness_checker::{BlockReport, Exemption, FollowerGroupReport, Report};
 
 use super::{format_latency, format_optional, to_mib};
 
@@ -47,6 +47,24 @@ pub fn format_completion_latency(report: &Report) -> [String; 2] {
         .map(|latency_ms| if has_deadline { format_latency(latency_ms) } else { "none".to_owned() })
 }
 
+/// Returns the median and the worst of the follower groups' times, over all groups and blocks.
+fn format_follower_groups(report: &Report) -> Option<String> {
+    let format_times = |get_ms: fn(&FollowerGroupReport) -> Option<f64>| {
+        let mut times_ms = Vec::from_iter(report.follower_groups.iter().map(get_ms));
+        times_ms.sort_by_key(|time_ms| time_ms.map_or(i64::MAX, |it| it as i64));
+        let [median, worst] = [*times_ms.get(times_ms.len() / 2)?, *times_ms.last()?];
+        Some(format!("median {}, worst {}", format_latency(median), format_latency(worst)))
+    };
+    Some(format!(
+        "follower groups, {} deliveries: last gateway ms {}; last node after the first gateway ms {}; \
+         copies fetched per gateway {}",
+        report.follower_groups.len(),
+        format_times(|group| group.gateway_ms)?,
+        format_times(|group| group.lag_ms)?,
+        format_optional(report.usage.gateway_ratio, 2),
+    ))
+}
+
 pub fn format_summary(report: &Report) -> String {
     let mut lines = vec![BLOCK_COLUMNS.join("  ")];
     for block in &report.blocks {
@@ -56,6 +74,7 @@ pub fn format_summary(report: &Report) -> String {
     }
     lines.push(String::new());
 
+    lines.extend(format_follower_groups(report));
     let usage = &report.usage;
     lines.push(format!(
         "bytes per witness byte: downloaded {}, padding {}, uploaded by the busiest node {}",

@@ -79,15 +79,18 @@ impl ConfigInputs<'_> {
     pub fn write_files(&self) -> Result<Vec<NodeFiles>> {
         if self.plan.is_managed() {
             let get_address = |index: usize| self.layout.endpoints[index].peer_address.to_string();
-            let roster = self.plan.build_roster(self.keys, get_address);
-            fs::write(self.get_roster_path(), toml::to_string(&roster)?)?;
+            for network in self.plan.list_networks() {
+                let roster = self.plan.build_roster(network, 0, self.keys, get_address);
+                fs::write(self.get_roster_path(network), toml::to_string(&roster)?)?;
+            }
         }
         let local_nodes = &self.plan.nodes[self.layout.get_local_nodes()];
         local_nodes.iter().map(|node| self.write_node_files(node)).collect()
     }
 
-    fn get_roster_path(&self) -> PathBuf {
-        self.work_directory.join("roster.toml")
+    fn get_roster_path(&self, follower_group: Option<usize>) -> PathBuf {
+        let suffix = follower_group.map_or(String::new(), |index| format!("-{index}"));
+        self.work_directory.join(format!("roster{suffix}.toml"))
     }
 
     fn write_node_files(&self, node: &Node) -> Result<NodeFiles> {
@@ -138,7 +141,7 @@ impl ConfigInputs<'_> {
         let (settings, endpoints) = (&plan.scenario.relay, &layout.endpoints[node.index]);
         network.listen_address = (!node.is_private).then(|| endpoints.listen_address.into());
         if plan.is_managed() && !node.is_private {
-            network.roster_file = Some(self.get_roster_path());
+            network.roster_file = Some(self.get_roster_path(node.follower_group));
         } else {
             network.deadline_ms = plan.scenario.deadline_ms;
             network.uplink_mbit = Some(node.roster_uplink_mbit);
@@ -151,6 +154,9 @@ impl ConfigInputs<'_> {
             address: layout.endpoints[index].peer_address.clone(),
         };
         network.peers = node.peers.iter().map(get_peer).collect();
+        network.upstream_peers = node.upstream_peers.iter().map(get_peer).collect();
+        network.reserved_observers =
+            node.reserved_observers.iter().map(|&peer| keys.identities[peer]).collect();
         network.private_peers =
             node.private_peers.iter().map(|&peer| keys.identities[peer]).collect();
         network

@@ -102,9 +102,14 @@ impl Testnet {
         Ok(Self { plan, layout, namespaces, keys, recorder, relays, has_shared_memory })
     }
 
-    pub fn build_roster(&self, roster_index: usize) -> Roster {
+    pub fn build_roster(&self, node: usize, roster_index: usize) -> Roster {
         let get_address = |index: usize| self.layout.endpoints[index].peer_address.to_string();
-        self.plan.build_roster_at(roster_index, &self.keys, get_address)
+        self.plan.build_roster(
+            self.plan.nodes[node].follower_group,
+            roster_index,
+            &self.keys,
+            get_address,
+        )
     }
 
     pub fn find_relay(&self, node: usize) -> Option<&Relay> {

@@ -61,6 +61,8 @@ impl Host {
                 max_witness_bytes: limits::DEFAULT_MAX_WITNESS_BYTES,
                 deadline_ms: limits::DEFAULT_DEADLINE_MS,
                 observer_slot_count: 0,
+                reserved_observers: Vec::new(),
+                upstream_peers: Vec::new(),
                 is_standalone: true,
                 roster_exchange: Default::default(),
                 extensions: wire::Extensions::SUPPORTED,

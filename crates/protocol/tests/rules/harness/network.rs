@@ -77,6 +77,7 @@ impl Network {
             private_peer_count: 0,
             name: None,
             is_archive: false,
+            is_gateway: false,
         });
         Arc::new(Roster { version, nodes: nodes.collect(), ..Roster::default() })
     }

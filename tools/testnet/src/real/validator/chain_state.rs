@@ -35,7 +35,7 @@ impl<'a> ChainState<'a> {
     }
 
     pub async fn submit_roster(&self, index: usize) -> Result<()> {
-        let roster = self.run.testnet.build_roster(index);
+        let roster = self.run.testnet.build_roster(self.relay.index, index);
         self.retry_call(|| self.session.put_roster(&roster)).await.context("PUT /v1/roster")?;
         self.relay.record_event(Event::RosterSubmitted { version: index as u64 + 1 });
         Ok(())
