@@ -3,15 +3,13 @@
 import json
 import random
 import subprocess
-import sys
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import pytest
+from driver import LANGUAGES, build_program
 from relay import (
-    RELEASE_DIRECTORY,
-    REPOSITORY,
     TIMEOUT_S,
     Network,
     build_header,
@@ -21,13 +19,8 @@ from relay import (
     wait_until,
 )
 
-EXAMPLES = {
-    "rust": [str(RELEASE_DIRECTORY / "examples/validator")],
-    "python": [sys.executable, str(REPOSITORY / "examples/validator.py")],
-}
 
-
-@pytest.mark.parametrize("language", EXAMPLES)
+@pytest.mark.parametrize("language", LANGUAGES)
 @pytest.mark.parametrize("epoch", [0, 2])
 def test_example_validator_survives_a_relay_that_loses_its_disk(
     network: Network, language: str, epoch: int
@@ -36,8 +29,15 @@ def test_example_validator_survives_a_relay_that_loses_its_disk(
     network.start()
     schedule = build_schedule(producer.producer)
     view = {"epoch": epoch, "turns": [turn | {"version": 1} for turn in schedule["turns"]]}
-    (relay.directory / "schedule.json").write_text(json.dumps(view if epoch else schedule))
-    command = [*EXAMPLES[language], relay.api_address, "api.token", "schedule.json"]
+    # The examples of release 0.4.0 also take a schedule.
+    chain = view if epoch or language == "go" else schedule
+    (relay.directory / "schedule.json").write_text(json.dumps(chain))
+    command = [
+        *build_program(language, "validator"),
+        relay.api_address,
+        "api.token",
+        "schedule.json",
+    ]
     pipe = subprocess.PIPE
     with subprocess.Popen(
         command, cwd=relay.directory, stdin=pipe, stdout=pipe, text=True
@@ -65,7 +65,7 @@ def test_example_validator_survives_a_relay_that_loses_its_disk(
     assert f"invalid_witness  {producer.producer}" in relay.run_cli("evidence", "list")
 
 
-@pytest.mark.parametrize("language", EXAMPLES)
+@pytest.mark.parametrize("language", LANGUAGES)
 @pytest.mark.parametrize("is_proxied", [False, True])
 def test_example_validator_survives_the_first_failure_of_each_call(
     tmp_path: Path, language: str, is_proxied: bool
@@ -99,13 +99,16 @@ def test_example_validator_survives_the_first_failure_of_each_call(
         do_GET = do_POST = do_PUT = answer_request
 
     (tmp_path / "api.token").write_text("token")
-    (tmp_path / "schedule.json").write_text(json.dumps(build_schedule("11" * 32)))
+    turns = [turn | {"version": 1} for turn in build_schedule("11" * 32)["turns"]]
+    (tmp_path / "schedule.json").write_text(json.dumps({"epoch": 0, "turns": turns}))
     with ThreadingHTTPServer(("127.0.0.1", 0), MockRelay) as server:
         threading.Thread(target=server.serve_forever).start()
         arguments = [f"127.0.0.1:{server.server_port}", "api.token", "schedule.json"]
         header = json.dumps(build_header(1, "11" * 32))
         try:
-            output = run_command(*EXAMPLES[language], *arguments, cwd=tmp_path, input=header)
+            output = run_command(
+                *build_program(language, "validator"), *arguments, cwd=tmp_path, input=header
+            )
         finally:
             server.shutdown()
     assert output == f'block 1: 2 bytes, root {"ab" * 32}, verdict "valid"'

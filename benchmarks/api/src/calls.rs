@@ -12,10 +12,13 @@ use crate::interface::{Interface, write_durably};
 use crate::network::{Network, Relay};
 use crate::{Arguments, Samples, pause_after_block};
 
-const PUBLISH_INTERFACES: [Interface; 3] = [Interface::Http, Interface::Client, Interface::Cli];
-const READ_INTERFACES: [Interface; 5] = {
+const PUBLISH_INTERFACES: [Interface; 5] = {
     use Interface::*;
-    [Http, Client, ClientReadAll, Python, Cli]
+    [Http, Client, Go, Python, Cli]
+};
+const READ_INTERFACES: [Interface; 6] = {
+    use Interface::*;
+    [Http, Client, ClientReadAll, Go, Python, Cli]
 };
 
 /// Publishes at one relay, and reads at its peer when that holds the witness.

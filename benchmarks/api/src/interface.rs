@@ -2,9 +2,11 @@
 
 use std::fs;
 use std::io::Write;
+use std::process::Stdio;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::process::Command;
@@ -13,18 +15,7 @@ use crate::block::Block;
 use crate::network::{Relay, TIMEOUT, run_command};
 
 const WITNESS_FILE_NAME: &str = "witness.bin";
-const EXAMPLES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples");
-/// Prints the time of a second read, as a validator that is running has it.
-const PYTHON_READ: &str = "
-import sys, time, validator
-_, address, token, path, output_path = sys.argv
-relay = validator.Relay(address, token, {})
-relay.send_request('GET', path)
-start = time.perf_counter()
-witness, _ = relay.send_request('GET', path)
-print(time.perf_counter() - start)
-open(output_path, 'wb').write(witness)
-";
+const CLIENTS_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients");
 
 #[derive(Clone, Copy)]
 pub enum Interface {
@@ -36,7 +27,8 @@ pub enum Interface {
     ClientReadAll,
     /// The same through shared memory.
     Shared,
-    /// The read of `examples/validator.py`, without the interpreter's start.
+    /// The sessions in `clients/`, on an open connection. A read reuses the memory of an earlier one.
+    Go,
     Python,
     /// A `witness-relay publish` or `get` process, with the witness in a file.
     Cli,
@@ -49,6 +41,7 @@ impl Interface {
             Self::Client => "client",
             Self::ClientReadAll => "client read_all",
             Self::Shared => "client shared",
+            Self::Go => "go",
             Self::Python => "python",
             Self::Cli => "cli",
         }
@@ -56,20 +49,22 @@ impl Interface {
 
     pub async fn time_publish(self, relay: &Relay, block: &Block) -> Result<Duration> {
         let Block { height, block_hash, witness } = block;
-        if let Self::Cli = self {
+        if let Self::Cli | Self::Go | Self::Python = self {
             // Otherwise the relay's fsync could wait for this file.
             write_durably(relay, witness)?;
         }
-        let start = Instant::now();
+        let (start, mut driver_time) = (Instant::now(), None);
         match self {
             Self::Http => drop(send_request(relay, "PUT", block, witness).await?),
-            Self::Python => bail!("the Python example does not publish"),
+            Self::Go | Self::Python => {
+                driver_time = Some(run_driver(self, relay, block, &["publish"]).await?)
+            }
             Self::Client | Self::ClientReadAll | Self::Shared => {
                 relay.client.publish_witness(*height, *block_hash, witness.clone()).await?;
             }
             Self::Cli => run_cli(relay, "publish", block, &[WITNESS_FILE_NAME]).await?,
         }
-        let elapsed = start.elapsed();
+        let elapsed = driver_time.unwrap_or(start.elapsed());
         block.verify_commitment(&relay.client).await?;
         Ok(elapsed)
     }
@@ -82,7 +77,7 @@ impl Interface {
         buffer: &mut Vec<u8>,
     ) -> Result<Duration> {
         let path = relay.directory.join(WITNESS_FILE_NAME);
-        let (start, mut python_time) = (Instant::now(), None);
+        let (start, mut driver_time) = (Instant::now(), None);
         match self {
             Self::Http => {
                 send_request(relay, "GET", block, &[]).await?.read_exact(buffer).await?;
@@ -99,11 +94,13 @@ impl Interface {
                 let (witness, elapsed) = (stream.read_all().await?, start.elapsed());
                 return block.verify_witness(&witness.bytes).map(|()| elapsed);
             }
-            Self::Python => python_time = Some(run_python_read(relay, block).await?),
+            Self::Go | Self::Python => {
+                driver_time = Some(run_driver(self, relay, block, &["read", "read"]).await?)
+            }
             Self::Cli => run_cli(relay, "get", block, &["--output", WITNESS_FILE_NAME]).await?,
         }
-        let elapsed = python_time.unwrap_or(start.elapsed());
-        if let Self::Cli | Self::Python = self {
+        let elapsed = driver_time.unwrap_or(start.elapsed());
+        if let Self::Cli | Self::Go | Self::Python = self {
             *buffer = fs::read(&path)?;
             fs::remove_file(&path)?;
         }
@@ -123,12 +120,41 @@ pub fn write_durably(relay: &Relay, bytes: &[u8]) -> Result<Duration> {
     Ok(start.elapsed())
 }
 
-async fn run_python_read(relay: &Relay, block: &Block) -> Result<Duration> {
-    let mut command = Command::new("python3");
-    command.args(["-B", "-c", PYTHON_READ, &relay.api_address.to_string(), &relay.token]);
-    command.arg(format!("/v1/witnesses/{}/{}?stream=true", block.height, block.block_hash));
-    command.arg(relay.directory.join(WITNESS_FILE_NAME)).env("PYTHONPATH", EXAMPLES_DIRECTORY);
-    Ok(Duration::from_secs_f64(run_command(&mut command).await?.parse()?))
+/// Runs `calls` in one session of a conformance driver, and returns the time of the last one.
+async fn run_driver(
+    interface: Interface,
+    relay: &Relay,
+    block: &Block,
+    calls: &[&str],
+) -> Result<Duration> {
+    let (program, arguments) = match interface {
+        Interface::Go => ("go", &["-C", "go", "run", "./internal/conformance"][..]),
+        _ => ("python3", &["-B", "python/conformance.py"][..]),
+    };
+    let mut command = Command::new(program);
+    command.args(arguments).args([&relay.api_address.to_string(), &relay.token]);
+    command.current_dir(CLIENTS_DIRECTORY).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut driver = command.spawn().with_context(|| format!("cannot start {program}"))?;
+    let mut input = driver.stdin.take().context("no standard input")?;
+    let mut output = BufReader::new(driver.stdout.take().context("no standard output")?).lines();
+    let mut result = Value::Null;
+    for call in ["put_chain"].iter().chain(calls) {
+        let command = json!({
+            "id": 0, "call": call, "timeout_ms": TIMEOUT.as_millis(), "view": { "epoch": 0, "turns": [] },
+            "height": block.height, "block_hash": block.block_hash,
+            "path": relay.directory.join(WITNESS_FILE_NAME),
+        });
+        input.write_all(format!("{command}\n").as_bytes()).await?;
+        result = output.next_line().await?.context("the driver has exited")?.parse()?;
+        ensure!(result["error"].is_null(), "{call} failed: {result}");
+        // The writeback of a read's output would delay the next call.
+        if *call == "read" {
+            fs::File::open(relay.directory.join(WITNESS_FILE_NAME))?.sync_all()?;
+        }
+    }
+    drop(input);
+    driver.wait().await?;
+    Ok(Duration::from_secs_f64(result["elapsed_s"].as_f64().context("no elapsed_s")?))
 }
 
 async fn run_cli(relay: &Relay, name: &str, block: &Block, arguments: &[&str]) -> Result<()> {

@@ -1,0 +1,248 @@
+package witnessrelay
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+	"unicode"
+)
+
+const (
+	// responseTimeout is how long the relay may be silent, beyond the wait that a request asks for.
+	responseTimeout = 10 * time.Second
+	// publishTimeout and uploadBytesPerSecondMin bound a publish, which waits for the relay's disk.
+	publishTimeout          = 30 * time.Second
+	uploadBytesPerSecondMin = 1 << 20
+	// keepAliveInterval detects a host that has reset, which closes no connection.
+	keepAliveInterval = 2 * time.Second
+	// witnessLenMax is the highest limit that a relay can have.
+	witnessLenMax = min(4096<<20, math.MaxInt)
+)
+
+// Client sends single requests to one relay, and never retries. It is safe for concurrent use.
+type Client struct {
+	baseURL, token string
+	transport      *http.Transport
+
+	mu            sync.Mutex
+	rosterVersion uint64 // The highest Relay-Roster-Version of all responses.
+}
+
+// NewClient returns a client of the relay at address, which is HOST:PORT or http://HOST:PORT.
+// token is the content of the relay's api.token_file. The client connects at its first call.
+func NewClient(address, token string) (*Client, error) {
+	host := strings.TrimSuffix(strings.TrimPrefix(address, "http://"), "/")
+	if parsed, err := url.Parse("http://" + host); err != nil || host == "" || parsed.Host != host {
+		return nil, fmt.Errorf("API address %q is not HOST:PORT or http://HOST:PORT", address)
+	}
+	token = strings.TrimSpace(strings.TrimPrefix(token, "\ufeff"))
+	if token == "" || strings.ContainsFunc(token, unicode.IsControl) {
+		return nil, errors.New("the API token is empty or contains a control character")
+	}
+	dialer := net.Dialer{
+		Timeout:         responseTimeout,
+		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: keepAliveInterval, Interval: keepAliveInterval},
+		Control:         configureSocket,
+	}
+	return &Client{baseURL: "http://" + host, token: token, transport: &http.Transport{
+		DialContext:           dialer.DialContext,
+		DisableCompression:    true,
+		MaxIdleConnsPerHost:   16,
+		IdleConnTimeout:       time.Minute,            // The relay's is 120 s.
+		ExpectContinueTimeout: 250 * time.Millisecond, // A proxy may withhold 100 Continue.
+	}}, nil
+}
+
+// Call sends one request with JSON bodies, such as GET /v1/status. input and output may be nil.
+func (c *Client) Call(ctx context.Context, method, path string, input, output any) error {
+	return c.callInstance(ctx, "", method, path, input, output)
+}
+
+// callInstance is like Call. Unless instance is empty, any other relay process refuses the request.
+func (c *Client) callInstance(ctx context.Context, instance, method, path string, input, output any) error {
+	var body io.Reader
+	if input != nil {
+		content, err := json.Marshal(input)
+		if err != nil {
+			return err
+		}
+		body = bytes.NewReader(content)
+	}
+	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, body)
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	return c.sendRequest(request, instance, responseTimeout, func(response *http.Response) error {
+		return readJSON(response, output)
+	})
+}
+
+// readWitness waits up to wait for the witness of block, and reads it into buffer if it fits.
+func (c *Client) readWitness(ctx context.Context, instance string, block Block, wait time.Duration, buffer []byte) (Witness, error) {
+	path := fmt.Sprintf("%s?stream=true&timeout_ms=%d", formatWitnessPath(block), wait.Milliseconds())
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.baseURL+path, nil)
+	if err != nil {
+		return Witness{}, err
+	}
+	witness := Witness{Block: block}
+	err = c.sendRequest(request, instance, wait+responseTimeout, func(response *http.Response) error {
+		if err := witness.Root.UnmarshalText([]byte(response.Header.Get("Witness-Root"))); err != nil {
+			return fmt.Errorf("%w: Witness-Root: %w", ErrInvalidResponse, err)
+		}
+		// Without a length, a truncated body can end like a complete one.
+		witnessLen := response.ContentLength
+		if witnessLen < 1 || witnessLen > witnessLenMax {
+			return fmt.Errorf("%w: Content-Length is %q", ErrInvalidResponse, response.Header.Get("Content-Length"))
+		}
+		if int64(cap(buffer)) < witnessLen {
+			buffer = make([]byte, witnessLen)
+		}
+		witness.Bytes = buffer[:witnessLen]
+		if byteCount, err := io.ReadFull(response.Body, witness.Bytes); err != nil {
+			return fmt.Errorf("%w after %d of %d bytes: %v", ErrConnection, byteCount, witnessLen, err)
+		}
+		return nil
+	})
+	if err != nil {
+		return Witness{}, err
+	}
+	return witness, nil
+}
+
+// publishWitness uploads witness, and does not access it after it returns.
+func (c *Client) publishWitness(ctx context.Context, instance string, block Block, query string, witness []byte) (Commitment, error) {
+	body := &upload{remainder: witness}
+	defer body.Close()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPut, c.baseURL+formatWitnessPath(block)+query, body)
+	if err != nil {
+		return Commitment{}, err
+	}
+	request.ContentLength = int64(len(witness))
+	request.Header.Set("Content-Type", "application/octet-stream")
+	request.Header.Set("Expect", "100-continue")
+	timeout := publishTimeout + time.Duration(len(witness)/uploadBytesPerSecondMin)*time.Second
+	var commitment Commitment
+	err = c.sendRequest(request, instance, timeout, func(response *http.Response) error {
+		return readJSON(response, &commitment)
+	})
+	return commitment, err
+}
+
+// sendRequest passes a successful response to readBody. It fails if the relay is silent for timeout.
+func (c *Client) sendRequest(request *http.Request, instance string, timeout time.Duration, readBody func(*http.Response) error) (err error) {
+	defer func() {
+		if err != nil && asAPIError(err) == nil && request.Context().Err() != nil {
+			err = request.Context().Err()
+		}
+	}()
+	ctx, cancel := context.WithCancelCause(request.Context())
+	defer cancel(nil)
+	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("no response within %v", timeout)) })
+	defer timer.Stop()
+
+	request.Header.Set("Authorization", "Bearer "+c.token)
+	if instance != "" {
+		request.Header.Set("If-Relay-Instance", instance)
+	}
+	response, err := c.transport.RoundTrip(request.WithContext(ctx))
+	if err != nil {
+		return fmt.Errorf("%w: %v", ErrConnection, err)
+	}
+	defer response.Body.Close()
+	response.Body = &timedBody{response.Body, timer, timeout}
+
+	if instance = response.Header.Get("Relay-Instance"); instance == "" {
+		switch response.StatusCode {
+		case 408, 429, 500, 502, 503, 504:
+			return fmt.Errorf("%w: a proxy answered HTTP %d", ErrConnection, response.StatusCode)
+		}
+		return fmt.Errorf("%w: HTTP %d without Relay-Instance", ErrInvalidResponse, response.StatusCode)
+	}
+	if version, err := strconv.ParseUint(response.Header.Get("Relay-Roster-Version"), 10, 64); err == nil {
+		c.mu.Lock()
+		c.rosterVersion = max(c.rosterVersion, version)
+		c.mu.Unlock()
+	}
+	if response.StatusCode/100 == 2 {
+		return readBody(response)
+	}
+	apiErr := &APIError{StatusCode: response.StatusCode, instance: instance}
+	if err := readJSON(response, apiErr); err != nil {
+		return err
+	}
+	return apiErr
+}
+
+func (c *Client) getRosterVersion() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.rosterVersion
+}
+
+func formatWitnessPath(block Block) string {
+	return fmt.Sprintf("/v1/witnesses/%d/%s", block.Height, block.Hash)
+}
+
+func readJSON(response *http.Response, output any) error {
+	content, err := io.ReadAll(response.Body)
+	if err != nil {
+		return fmt.Errorf("%w: %v", ErrConnection, err)
+	}
+	if output != nil {
+		if err := json.Unmarshal(content, output); err != nil {
+			return fmt.Errorf("%w: HTTP %d: %w", ErrInvalidResponse, response.StatusCode, err)
+		}
+	}
+	return nil
+}
+
+// timedBody runs timer only during each read.
+type timedBody struct {
+	io.ReadCloser
+	timer   *time.Timer
+	timeout time.Duration
+}
+
+func (b *timedBody) Read(buffer []byte) (int, error) {
+	b.timer.Reset(b.timeout)
+	defer b.timer.Stop()
+	return b.ReadCloser.Read(buffer)
+}
+
+// upload is a request body that yields no byte after Close. The transport can read a body after its
+// request has ended, and the relay would sign whatever the caller has written to the slice since.
+type upload struct {
+	mu        sync.Mutex
+	remainder []byte
+}
+
+func (u *upload) Read(buffer []byte) (int, error) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if len(u.remainder) == 0 {
+		return 0, io.EOF
+	}
+	byteCount := copy(buffer, u.remainder)
+	u.remainder = u.remainder[byteCount:]
+	return byteCount, nil
+}
+
+// Close makes the body shorter than its Content-Length, so the transport aborts the request.
+func (u *upload) Close() error {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.remainder = nil
+	return nil
+}

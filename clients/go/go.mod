@@ -1,0 +1,3 @@
+module witnessrelay
+
+go 1.24

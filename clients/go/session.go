@@ -1,0 +1,251 @@
+package witnessrelay
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// retryInterval is short against the block interval, so that a new process soon has the view.
+	retryInterval = 50 * time.Millisecond
+	// pollInterval is how often a session looks for a new relay process without a call.
+	pollInterval = time.Second
+	// requestWaitMax is less than the 60 s after which common proxies give up.
+	requestWaitMax = 30 * time.Second
+	// answerMargin ends the relay's wait before the deadline, so that its answer says what is missing.
+	answerMargin = 100 * time.Millisecond
+)
+
+// Session remembers what the validator has said and read, and gives it to each new relay process,
+// also to one with an empty disk. It is safe for concurrent use.
+//
+// Each method retries until it succeeds, fails permanently, or its context ends. In the last case
+// the error wraps the context's error and the last failure, and an update is still delivered in the
+// background. A rollback ends the calls in progress with [ErrStaleEpoch].
+type Session struct {
+	client *Client
+	// Reads and publishes wait for the inputs (rosters, view and headers), and never for the
+	// results (verdicts and finality). One goroutine at a time sends each of the two.
+	inputLock, resultLock chan struct{}
+
+	mu sync.Mutex
+	state
+	// epochCtx ends at the next rollback, and lifetime at Close.
+	epochCtx, lifetime    context.Context
+	endEpoch, endLifetime context.CancelCauseFunc
+}
+
+// NewSession starts a session with view. A validator that restarts also passes its unfinalized
+// headers, oldest first, with the roots that it has persisted. The relay need not be running.
+func NewSession(client *Client, view View, headers ...Header) (*Session, error) {
+	s := &Session{client: client, state: newState(), inputLock: make(chan struct{}, 1), resultLock: make(chan struct{}, 1)}
+	if err := s.mergeView(view); err != nil {
+		return nil, err
+	}
+	s.addHeaders(headers)
+	s.lifetime, s.endLifetime = context.WithCancelCause(context.Background())
+	s.epochCtx, s.endEpoch = context.WithCancelCause(s.lifetime)
+	go s.pollRelay()
+	return s, nil
+}
+
+// Close ends all calls and the delivery in the background. See also [Session.Synchronize].
+func (s *Session) Close() {
+	s.endLifetime(ErrClosed)
+	s.client.transport.CloseIdleConnections()
+}
+
+// PutChain merges view, which needs only the epoch and the new turns, and then posts headers.
+//
+// A higher epoch is a rollback, and takes effect even while the relay is down: it replaces the
+// turns and the finality, and discards the headers above that.
+func (s *Session) PutChain(ctx context.Context, view View, headers ...Header) error {
+	return s.runCall(ctx, func() error {
+		epoch := s.view.Epoch
+		if err := s.mergeView(view); err != nil {
+			return err
+		}
+		if view.Epoch > epoch {
+			s.endEpoch(newStaleEpochError(epoch, view.Epoch))
+			s.epochCtx, s.endEpoch = context.WithCancelCause(s.lifetime)
+		}
+		s.addHeaders(headers)
+		return nil
+	}, nil)
+}
+
+// PostHeaders posts headers, oldest first, which lets the relay deliver their witnesses.
+func (s *Session) PostHeaders(ctx context.Context, headers ...Header) error {
+	return s.runCall(ctx, func() error { s.addHeaders(headers); return nil }, nil)
+}
+
+// PutRoster supplies a roster, in the JSON of PUT /v1/roster.
+func (s *Session) PutRoster(ctx context.Context, roster json.RawMessage) error {
+	var entry *rosterEntry
+	return s.runCall(ctx,
+		func() (err error) { entry, err = s.addRoster(roster); return err },
+		func(context.Context, target) error {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			return entry.getAnswer(slices.Contains(s.rosters, entry))
+		})
+}
+
+// WaitForWitness returns the whole witness of block. Post the block's header first.
+//
+// The witness is stored in buffer if its capacity suffices, so passing the Bytes of the previous
+// witness avoids an allocation. buffer may be nil. After it has returned a root for a block and its
+// producer, any other root is [ErrWitnessConflict].
+func (s *Session) WaitForWitness(ctx context.Context, block Block, buffer []byte) (Witness, error) {
+	var witness Witness
+	err := s.runCall(ctx, nil, func(ctx context.Context, to target) (err error) {
+		wait := requestWaitMax
+		if deadline, ok := ctx.Deadline(); ok {
+			wait = min(wait, max(0, time.Until(deadline)-answerMargin))
+		}
+		s.mu.Lock()
+		producer := s.findProducer(block)
+		s.mu.Unlock()
+		if witness, err = s.client.readWitness(ctx, to.instance, block, wait, buffer); err != nil {
+			return err
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return s.recordRead(to, witness, producer)
+	})
+	if err != nil {
+		return Witness{}, err
+	}
+	return witness, nil
+}
+
+// PublishWitness signs and publishes witness, and returns when it is on the relay's disk. If the
+// session has a turn for the height, only its producer signs. A block is signed once, so repeat a
+// call that has failed only with the same bytes.
+func (s *Session) PublishWitness(ctx context.Context, block Block, witness []byte) (Commitment, error) {
+	var commitment Commitment
+	err := s.runCall(ctx, func() error { s.requireRoot(block); return nil }, func(ctx context.Context, to target) (err error) {
+		query := fmt.Sprintf("?epoch=%d", to.epoch)
+		s.mu.Lock()
+		if producer := s.view.findProducer(block.Height); producer != (PublicKey{}) {
+			query += "&producer=" + producer.String()
+		}
+		s.mu.Unlock()
+		if commitment, err = s.client.publishWitness(ctx, to.instance, block, query, witness); err != nil {
+			return err
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return s.recordRoot(to, commitment.Header)
+	})
+	return commitment, err
+}
+
+// PostVerdict reports the result of executing witness, of which it uses only Block and Root. It
+// fails if the relay lacks that commitment for 30 s.
+func (s *Session) PostVerdict(ctx context.Context, witness Witness, verdict Verdict) error {
+	var entry *verdictEntry
+	return s.runCall(ctx,
+		func() error { entry = s.addVerdict(witness, verdict); return nil },
+		s.deliverResults(func() error {
+			if entry.refusal == s.blameErr {
+				s.blameErr = nil
+			}
+			return entry.getAnswer(slices.Contains(s.verdicts, entry))
+		}))
+}
+
+// PutFinalized declares that the validator needs no witness up to height. The relay gets it after
+// the invalid verdicts up to that height.
+func (s *Session) PutFinalized(ctx context.Context, height uint64) error {
+	return s.runCall(ctx,
+		func() error { return s.addFinality(height) },
+		s.deliverResults(func() error { return s.finality.refusal }))
+}
+
+// Synchronize returns when the running relay process has every update. Call it before Close if the
+// context of an update has ended. It fails once if the relay has rejected such an invalid verdict.
+func (s *Session) Synchronize(ctx context.Context) error {
+	return s.synchronize(ctx, s.takeError)
+}
+
+// pollRelay gives the state to a new process while the validator makes no call: a relay that has
+// lost its disk helps no peer until it has the view.
+func (s *Session) pollRelay() {
+	for sleep(s.lifetime, pollInterval) == nil {
+		// A failure is left to the next poll, and the validator's next call reports it.
+		_ = s.synchronize(s.lifetime, func() error { return nil })
+	}
+}
+
+// synchronize makes a request even with nothing to send, which detects a new process.
+func (s *Session) synchronize(ctx context.Context, getAnswer func() error) error {
+	return s.runCall(ctx, nil, func(ctx context.Context, to target) error {
+		if err := s.client.callInstance(ctx, to.instance, http.MethodGet, "/healthz", nil, nil); err != nil {
+			return err
+		}
+		return s.deliverResults(getAnswer)(ctx, to)
+	})
+}
+
+// runCall applies update to the state. It then repeats the delivery of the inputs, and attempt.
+// Both functions may be nil.
+func (s *Session) runCall(ctx context.Context, update func() error, attempt func(context.Context, target) error) error {
+	s.mu.Lock()
+	err := context.Cause(s.lifetime)
+	if err == nil && update != nil {
+		err = update()
+	}
+	epoch, epochCtx := s.view.Epoch, s.epochCtx
+	s.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(epochCtx, cancel)()
+
+	var lastErr error
+	for ctx.Err() == nil {
+		to, err := s.sendInputs(ctx, epoch)
+		if err == nil && attempt != nil {
+			err = attempt(ctx, to)
+		}
+		switch {
+		case err == nil:
+			return nil
+		case errors.Is(err, errInstanceChanged):
+			s.mu.Lock()
+			s.replaceInstance(to, asAPIError(err).instance)
+			s.mu.Unlock()
+		case err == ctx.Err():
+		case IsRetryable(err):
+			lastErr = err
+			_ = sleep(ctx, retryInterval)
+		default:
+			return err
+		}
+	}
+	switch {
+	case epochCtx.Err() != nil:
+		return context.Cause(epochCtx)
+	case lastErr != nil:
+		return fmt.Errorf("%w: %w", ctx.Err(), lastErr)
+	}
+	return ctx.Err()
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(duration):
+		return nil
+	}
+}

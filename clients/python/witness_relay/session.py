@@ -1,0 +1,232 @@
+"""A validator's calls, which survive restarts and replacements of its relay."""
+
+import copy
+import threading
+import time
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import Literal, Self, TypeVar
+
+from .client import Client, Json, RelayError, parse_json, read_witness
+from .delivery import Delivery, describe_change
+from .state import Block, Entry, Target
+from .view import parse_hash
+
+Verdict = Literal["valid", "invalid", "error"]
+Result = TypeVar("Result")
+
+TIMEOUT_S = 30.0
+# Short against the block interval, so that a new process soon has the view.
+RETRY_INTERVAL_S = 0.05
+# How often a session looks for a new relay process without a call.
+POLL_INTERVAL_S = 1.0
+# The longest wait in one request, and so the time until a read notices a rollback.
+REQUEST_WAIT_S = 2.0
+# A publish waits for the relay's disk.
+PUBLISH_WAIT_S = 20.0
+DISK_BYTES_PER_S_MIN = 1 << 20
+
+
+@dataclass(frozen=True)
+class Witness:
+    """A complete witness, which the relay has verified. `root` is the BLAKE3 hash of `data`."""
+
+    height: int
+    block_hash: str
+    root: str
+    data: memoryview
+
+
+class Session:
+    """Remembers what the validator has said and read, and gives it to each new relay process.
+
+    Each method retries until it succeeds, and otherwise raises `RelayError`. After `timeout_s` that
+    is the last retryable error, and an update is still delivered in the background. A request in
+    progress is not interrupted. A rollback ends the other calls with `stale_epoch`. Threads may
+    share a session.
+    """
+
+    def __init__(self, client: Client, view: Json, headers: Iterable[Json] = ()) -> None:
+        """A validator that restarts passes its unfinalized `headers`, with their roots."""
+        self._client, self._delivery = client, Delivery(client)
+        self._state, self._lock = self._delivery.state, self._delivery.lock
+        self._state.merge_view(view, headers)
+        self._close_event = threading.Event()
+        threading.Thread(target=self._poll_relay, daemon=True).start()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """End all calls and the delivery in the background. See also `synchronize`."""
+        self._close_event.set()
+        self._client.close()
+
+    def put_chain(
+        self, view: Json, headers: Iterable[Json] = (), timeout_s: float = TIMEOUT_S
+    ) -> None:
+        """Merge `view`, which needs only the epoch and the new turns, and then post `headers`.
+
+        A higher epoch is a rollback, and takes effect even while the relay is down: it replaces the
+        turns and the finality, and discards the headers above that.
+        """
+        with self._lock:
+            self._state.merge_view(view, headers)
+        self._run_call(view["epoch"], timeout_s, lambda *_: None)
+
+    def post_headers(self, headers: Iterable[Json], timeout_s: float = TIMEOUT_S) -> None:
+        """Post authenticated `headers`, oldest first, which lets the relay deliver their witnesses."""
+        with self._lock:
+            self._state.add_headers(headers)
+            epoch = self._state.target.epoch
+        self._run_call(epoch, timeout_s, lambda *_: None)
+
+    def put_roster(self, roster: Json, timeout_s: float = TIMEOUT_S) -> None:
+        with self._lock:
+            entry = self._state.add_roster(copy.deepcopy(roster))
+        self._deliver_entries(timeout_s, lambda: get_answer(entry, self._state.rosters.values()))
+
+    def wait_for_witness(
+        self,
+        height: int,
+        block_hash: str,
+        buffer: memoryview | None = None,
+        timeout_s: float = TIMEOUT_S,
+    ) -> Witness:
+        """Return the whole witness of a block. Post its header first.
+
+        `buffer` may be the `data` of an earlier witness, whose memory is then overwritten. After a
+        root is returned for a block and its producer, any other is `witness_conflict`.
+        """
+        block = height, parse_hash(block_hash)
+
+        def read(target: Target, deadline: float) -> Witness:
+            with self._lock:
+                producer = self._state.find_producer(block)
+            wait_s = max(0, min(REQUEST_WAIT_S, deadline - time.monotonic()))
+            path = f"{format_path(block)}?stream=true&timeout_ms={round(wait_s * 1000)}"
+            with self._client.open_response("GET", path, b"", target.instance, wait_s) as response:
+                root = parse_hash(response.headers.get("Witness-Root", ""))
+                data = read_witness(response, response.length, buffer)
+            with self._lock:
+                if self._state.find_producer(block) != producer:
+                    raise describe_change()
+                self._state.record_root(target, block, producer, root)
+            return Witness(*block, root, data)
+
+        return self._run_call(self._state.target.epoch, timeout_s, read)
+
+    def publish_witness(
+        self,
+        height: int,
+        block_hash: str,
+        witness: bytes | bytearray | memoryview,
+        timeout_s: float = TIMEOUT_S,
+    ) -> Json:
+        """Sign and publish `witness`, and return its commitment when it is on the relay's disk.
+
+        If the session has a turn for `height`, only its producer signs. A block is signed once, so
+        repeat a call that has failed only with the same bytes.
+        """
+        block, body = (height, parse_hash(block_hash)), memoryview(witness).cast("B")
+        wait_s = PUBLISH_WAIT_S + len(body) / DISK_BYTES_PER_S_MIN
+        with self._lock:
+            self._state.require_root(block)
+
+        def publish(target: Target, _: float) -> Json:
+            path = f"{format_path(block)}?epoch={target.epoch}"
+            if producer := self._state.view.find_producer(height):
+                path += f"&producer={producer}"
+            with self._client.open_response("PUT", path, body, target.instance, wait_s) as response:
+                result: Json = parse_json(response.read())
+            with self._lock:
+                self._state.record_root(target, block, result["producer"], result["witness_root"])
+            return result
+
+        return self._run_call(self._state.target.epoch, timeout_s, publish)
+
+    def post_verdict(self, witness: Witness, result: Verdict, timeout_s: float = TIMEOUT_S) -> None:
+        """Report the execution of `witness`. "invalid" blames its producer, and "error" nobody."""
+        state = self._state
+        with self._lock:
+            entry = state.add_verdict((witness.height, witness.block_hash), witness.root, result)
+
+        def get_error() -> RelayError | None:
+            if state.blame_error is entry.refusal:
+                state.blame_error = None
+            return get_answer(entry, state.verdicts.values())
+
+        self._deliver_entries(timeout_s, get_error)
+
+    def put_finalized(self, height: int, timeout_s: float = TIMEOUT_S) -> None:
+        """Declare that no witness up to `height` is needed, after the invalid verdicts up to it."""
+        with self._lock:
+            self._state.add_finality(height)
+        self._deliver_entries(timeout_s, lambda: self._state.finality.refusal)
+
+    def synchronize(self, timeout_s: float = TIMEOUT_S) -> None:
+        """Return when the running relay process has every update.
+
+        Call it before `close` if an update has timed out. It fails once if the relay has rejected
+        such an invalid verdict.
+        """
+        self._deliver_entries(timeout_s, self._state.take_error, should_probe=True)
+
+    def _poll_relay(self) -> None:
+        """A relay that has lost its disk helps no peer until it has the view."""
+        while not self._close_event.wait(POLL_INTERVAL_S):
+            # A failure is left to the next poll, and the validator's next call reports it.
+            with suppress(RelayError):
+                self._deliver_entries(TIMEOUT_S, lambda: None, should_probe=True)
+
+    def _deliver_entries(
+        self,
+        timeout_s: float,
+        get_error: Callable[[], RelayError | None],
+        should_probe: bool = False,
+    ) -> None:
+        def deliver(target: Target, deadline: float) -> None:
+            if should_probe:
+                self._client.call("GET", "/healthz", None, target.instance)
+            self._delivery.send_results(target, deadline)
+            with self._lock:
+                if error := get_error():
+                    raise error
+
+        self._run_call(self._state.target.epoch, timeout_s, deliver)
+
+    def _run_call(
+        self, epoch: int, timeout_s: float, attempt: Callable[[Target, float], Result]
+    ) -> Result:
+        """Repeat the delivery of the inputs, and `attempt` with the deadline."""
+        deadline = time.monotonic() + timeout_s
+        while not self._close_event.is_set():
+            with self._lock:
+                self._state.check_epoch(epoch)
+                target = self._state.target
+            try:
+                self._delivery.send_inputs(target, deadline)
+                return attempt(target, deadline)
+            except RelayError as error:
+                # A 412 is no answer to the call, so it is repeated even shortly after `deadline`.
+                if error.status == 412 and time.monotonic() < deadline + REQUEST_WAIT_S:
+                    with self._lock:
+                        self._state.replace_instance(target, error.instance)
+                elif error.retryable and time.monotonic() + RETRY_INTERVAL_S < deadline:
+                    time.sleep(RETRY_INTERVAL_S)
+                else:
+                    raise
+        raise RelayError("the session is closed")
+
+
+def get_answer(entry: Entry, retained_entries: Iterable[Entry]) -> RelayError | None:
+    """Return the refusal, unless only a retry of an obsolete entry could end it."""
+    return entry.refusal if entry.is_rejected() or entry in retained_entries else None
+
+
+def format_path(block: Block) -> str:
+    return f"/v1/witnesses/{block[0]}/{block[1]}"
