@@ -295,6 +295,74 @@ paths:
           description: Another commitment is accepted, the block is not equivocated, or the height is final.
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/sync:
+    post:
+      operationId: syncWitnesses
+      summary: Read the verified witnesses of a range of heights in order, final or not
+      parameters:
+        - name: timeout_ms
+          in: query
+          description: How long to wait for each witness.
+          schema: { $ref: "#/components/schemas/Unsigned", default: 30000 }
+        - name: epoch
+          in: query
+          description: If present, it must be the relay's.
+          schema: { $ref: "#/components/schemas/Unsigned" }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [first_height, last_height]
+              properties:
+                first_height: { $ref: "#/components/schemas/Unsigned" }
+                last_height: { $ref: "#/components/schemas/Unsigned", description: "At most 65,535 above first_height." }
+                headers:
+                  description: At most one for each height. Any other height must have exactly one header at the relay.
+                  type: array
+                  items: { $ref: "#/components/schemas/Header" }
+      responses:
+        "200":
+          description: >-
+            For each height, one line with a Commitment, and then its witness_len bytes. A last line with the
+            fields error and status replaces the first witness that is not available.
+          content: { application/x-witness-range: {} }
+        "404":
+          $ref: "#/components/responses/Error"
+          description: The first witness is not available. The error has a state.
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/history/{height}/{block_hash}:
+    parameters:
+      - $ref: "#/components/parameters/Height"
+      - $ref: "#/components/parameters/BlockHash"
+    put:
+      operationId: importWitness
+      summary: Durably store a witness from a backup, if it matches the signed commitment
+      parameters:
+        - name: timeout_ms
+          in: query
+          description: How long to wait for readiness, and for the commitment.
+          schema: { $ref: "#/components/schemas/Unsigned", default: 5000 }
+        - name: signature
+          in: query
+          description: The producer's signature, for a commitment that no node has any more.
+          schema: { $ref: "#/components/schemas/Signature" }
+      requestBody:
+        required: true
+        content: { application/octet-stream: {} }
+      responses:
+        "200": { $ref: "#/components/responses/Commitment" }
+        "404":
+          $ref: "#/components/responses/Error"
+          description: No commitment was found. The error has a state.
+        "409":
+          $ref: "#/components/responses/Error"
+          description: The commitment or the signature is for other bytes, or the height is beyond the retention.
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/evidence:
     get:
       operationId: listEvidence
@@ -725,6 +793,9 @@ components:
         roster_hash: { type: [string, "null"], description: The hash of that roster without its signatures. }
         active_roster_version: { $ref: "#/components/schemas/OptionalUnsigned" }
         connected_peer_count: { $ref: "#/components/schemas/Unsigned" }
+        oldest_height: { $ref: "#/components/schemas/OptionalUnsigned", description: The lowest height at which this relay holds a witness. }
+        archive: { type: boolean, description: The relay fetches and keeps every witness. }
+        missing_witness_count: { $ref: "#/components/schemas/Unsigned", description: The witnesses that an archive should have stored by now. }
         uptime_s: { $ref: "#/components/schemas/Unsigned" }
         started_at: { $ref: "#/components/schemas/Unsigned", description: The Unix time of the start in microseconds. }
         warnings: { type: array, items: { type: string } }

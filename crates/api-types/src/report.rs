@@ -52,6 +52,18 @@ pub struct NodeStatus {
     pub uplink_estimate_mbit: u64,
 }
 
+/// The old witnesses that a node holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct HistoryReport {
+    /// The lowest height at which the node holds a witness. It need not hold every higher one.
+    pub oldest_height: Option<u64>,
+    /// The node fetches and keeps every witness.
+    pub archive: bool,
+    /// The witnesses that an archive knows of, and should have stored by now.
+    pub missing_witness_count: usize,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerInfo {
     pub identity: PublicKey,

@@ -21,11 +21,15 @@ use crate::body_index::{Entry, Index, get_disk_len};
 use crate::disk_quota::DiskQuota;
 use crate::disk_space::{DiskSpace, SpaceProbe, probe_space};
 
+/// The cap of a cache that has no other limit, and is no archive.
+pub const DEFAULT_DISK_CACHE_MIB: u32 = 16384;
+
 /// Without a disk cache, this much of the own bodies that are final stays for slower validators.
 const FINAL_OWN_BYTES_MAX: u64 = 4 << 30;
 
-/// The cache holds this many evictable bodies, or one for each MiB of `disk_cache_mib` if that is more.
-/// Each keeps its commitment in memory, about 1.6 KiB, so small witnesses must not fill the disk cache.
+/// The cache holds this many evictable bodies, one for each MiB of `disk_cache_mib`, or twice
+/// `retention_blocks`, whichever is most. Each keeps its commitment in memory, about 1.6 KiB, so small
+/// witnesses must not fill the disk cache.
 const BODY_COUNT_LIMIT_MIN: usize = 16_384;
 /// A write evicts at most this many bodies for that limit, so that a large excess delays no publish.
 const COUNT_EVICTIONS_MAX: usize = 2;
@@ -50,13 +54,17 @@ pub(crate) struct UnfinalizedSpace {
     limit_bytes: u64,
 }
 
-/// Own bodies above the finalized height leave no room for a body from peers.
+/// Why a body from peers has no room, although the disk works.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
-#[error(
-    "published witnesses that are not final fill storage.disk_cache_mib: send PUT /v1/finalized, \
-     or raise that limit"
-)]
-pub(crate) struct PinnedCacheError;
+pub(crate) enum CacheError {
+    #[error(
+        "published witnesses that are not final fill storage.disk_cache_mib: send PUT /v1/finalized, \
+         or raise that limit"
+    )]
+    PinnedBodies,
+    #[error("the archive fills the disk or storage.disk_cache_mib, and evicts nothing: add space")]
+    FullArchive,
+}
 
 impl UnfinalizedSpace {
     fn has_room(&self, witness_len: u64) -> bool {
@@ -87,20 +95,24 @@ pub enum BodySource {
 #[derive(Clone, Copy, Debug)]
 pub struct CacheLimits {
     /// The cap on all bodies, which only pinned ones may exceed. At 0, only own bodies are stored.
-    pub disk_cache_mib: u32,
+    pub disk_cache_mib: Option<u32>,
+    /// The host removes the bodies beyond this many heights, so the default cap does not apply.
+    pub retention_blocks: Option<u32>,
     /// The cap on the pinned bodies. At 0, all that the disk has.
     pub unfinalized_limit_mib: u32,
 }
 
 #[cfg(test)]
 impl CacheLimits {
-    pub(crate) const TEST: Self = Self { disk_cache_mib: 16384, unfinalized_limit_mib: 0 };
+    pub(crate) const TEST: Self =
+        Self { disk_cache_mib: None, retention_blocks: None, unfinalized_limit_mib: 0 };
 }
 
 /// The directory of bodies and its index.
 pub struct BodyCache {
     pub(crate) directory: PathBuf,
-    capacity_bytes: u64,
+    configured_capacity_bytes: Option<u64>,
+    pub(crate) is_archive: AtomicBool,
     body_count_limit: usize,
     unfinalized_limit_bytes: u64,
     pub(crate) index: Arc<Mutex<Index>>,
@@ -121,8 +133,12 @@ impl BodyCache {
         let to_bytes = |mib| u64::from(mib) << 20;
         let cache = Self {
             directory: directory.into(),
-            capacity_bytes: to_bytes(limits.disk_cache_mib),
-            body_count_limit: BODY_COUNT_LIMIT_MIN.max(limits.disk_cache_mib as usize),
+            configured_capacity_bytes: (limits.disk_cache_mib.map(to_bytes))
+                .or(limits.retention_blocks.map(|_| u64::MAX)),
+            is_archive: crate::is_archive_directory(directory).into(),
+            body_count_limit: BODY_COUNT_LIMIT_MIN
+                .max(limits.disk_cache_mib.unwrap_or(0) as usize)
+                .max(2 * limits.retention_blocks.unwrap_or(0) as usize),
             unfinalized_limit_bytes: match limits.unfinalized_limit_mib {
                 0 => u64::MAX,
                 limit_mib => to_bytes(limit_mib),
@@ -153,9 +169,12 @@ impl BodyCache {
 
     /// Applies a lowered `disk_cache_mib`. Call it at the start, once finality is known.
     pub fn remove_excess_bodies(&self) {
+        if self.is_archive() {
+            return;
+        }
         let mut index = self.index.lock();
         let mut removed = index.list_entries();
-        removed.retain(|entry| self.capacity_bytes == 0 && !entry.is_own);
+        removed.retain(|entry| self.get_capacity_bytes() == 0 && !entry.is_own);
         removed.iter().for_each(|entry| _ = index.remove_entry(entry.id));
         while index.get_total_bytes() > self.get_eviction_threshold()
             && let Some(entry) = index.evict_oldest(None)
@@ -333,8 +352,20 @@ impl BodyCache {
             .then_some(space)
     }
 
+    fn get_capacity_bytes(&self) -> u64 {
+        let default_bytes = u64::from(DEFAULT_DISK_CACHE_MIB) << 20;
+        self.configured_capacity_bytes.unwrap_or(if self.is_archive() {
+            u64::MAX
+        } else {
+            default_bytes
+        })
+    }
+
     pub(crate) fn get_eviction_threshold(&self) -> u64 {
-        if self.capacity_bytes == 0 { FINAL_OWN_BYTES_MAX } else { self.capacity_bytes }
+        match self.get_capacity_bytes() {
+            0 => FINAL_OWN_BYTES_MAX,
+            capacity_bytes => capacity_bytes,
+        }
     }
 
     /// Returns whether a body from peers is worth writing: it `is_own` and has no intact own file, or it
@@ -343,7 +374,7 @@ impl BodyCache {
         let (index, id) = (self.index.lock(), commitment.compute_id());
         match index.get_entry(id).filter(|_| !index.is_suspect(id)) {
             Some(entry) => is_own && !entry.is_own,
-            None => is_own || get_disk_len(commitment.witness_len) <= self.capacity_bytes,
+            None => is_own || get_disk_len(commitment.witness_len) <= self.get_capacity_bytes(),
         }
     }
 
@@ -373,6 +404,12 @@ impl BodyCache {
     pub fn open_body(&self, id: CommitmentId) -> io::Result<BodyReader> {
         let entry = self.index.lock().get_entry(id).ok_or(ErrorKind::NotFound)?;
         BodyReader::open(&self.get_path(&entry), entry.witness_len)
+    }
+
+    pub(crate) fn sync_body(&self, id: CommitmentId) -> io::Result<()> {
+        let path = self.get_path(&self.index.lock().get_entry(id).ok_or(ErrorKind::NotFound)?);
+        fs::File::open(&path)?.sync_data()?;
+        sync_parent_directory(&path)
     }
 
     /// Stores a whole body. An own body, which comes with its `announcement`, is durable on return;
@@ -425,6 +462,9 @@ impl BodyCache {
             let file = write_body(&partial_path, chunks, &can_wait)?;
             if let Some(announcement) = announcement {
                 append_announcement(&file, announcement)?;
+            }
+            // An archive fetches a body again that a crash has removed, but not one that it has damaged.
+            if is_own || self.is_archive() {
                 file.sync_data()?;
             }
             fs::rename(&partial_path, &path)?;
@@ -465,7 +505,7 @@ impl BodyCache {
 
     fn evict_for_count(&self, new_id: CommitmentId) -> Option<Entry> {
         let mut index = self.index.lock();
-        let is_full = index.count_evictable() >= self.body_count_limit;
+        let is_full = index.count_evictable() >= self.body_count_limit && !self.is_archive();
         is_full.then(|| index.evict_oldest(Some(new_id)))?
     }
 
@@ -482,10 +522,15 @@ impl BodyCache {
         if !is_disk_low && !is_cache_full && !exceeds_observed_limit {
             return Ok(None);
         }
+        if self.is_archive() && !new_entry.is_own {
+            return Err(io::Error::other(CacheError::FullArchive));
+        } else if self.is_archive() && !is_disk_low && !exceeds_observed_limit {
+            return Ok(None);
+        }
         match index.evict_oldest(Some(new_entry.id)) {
             None if new_entry.is_own => Ok(None),
             None if is_disk_low => Err(ErrorKind::StorageFull.into()),
-            None if is_cache_full => Err(io::Error::other(PinnedCacheError)),
+            None if is_cache_full => Err(io::Error::other(CacheError::PinnedBodies)),
             evicted => Ok(evicted),
         }
     }
@@ -527,7 +572,7 @@ mod tests {
 
     fn open_cache(directory: &Path) -> BodyCache {
         let cache = BodyCache::open(directory, CacheLimits::TEST).unwrap();
-        BodyCache { capacity_bytes: 2 * BLOCK_BYTES, ..cache }
+        BodyCache { configured_capacity_bytes: Some(2 * BLOCK_BYTES), ..cache }
     }
 
     fn build_body(height: u64) -> (Commitment, Vec<VerifiedChunk>) {
@@ -672,7 +717,8 @@ mod tests {
     #[test]
     fn evicts_small_bodies_by_count_gradually_and_counts_no_pinned_one() {
         let directory = tempfile::tempdir().unwrap();
-        let cache = BodyCache { capacity_bytes: u64::MAX, ..open_cache(directory.path()) };
+        let cache =
+            BodyCache { configured_capacity_bytes: Some(u64::MAX), ..open_cache(directory.path()) };
         (1..=6).for_each(|height| assert!(store_body(&cache, height, height == 1).is_empty()));
         let cache = BodyCache { body_count_limit: 3, ..cache };
         assert_eq!(store_body(&cache, 7, false), [2, 3]);
@@ -688,8 +734,11 @@ mod tests {
                 (fs::read_dir(directory).unwrap().count() as u64).saturating_sub(2);
             Some(DiskSpace { available_bytes: 1 << 30, reserved_bytes: 0, excess_file_count })
         });
-        let cache =
-            BodyCache { capacity_bytes: u64::MAX, space_probe, ..open_cache(directory.path()) };
+        let cache = BodyCache {
+            configured_capacity_bytes: Some(u64::MAX),
+            space_probe,
+            ..open_cache(directory.path())
+        };
         (1..=3).for_each(|height| assert!(store_body(&cache, height, false).is_empty()));
         assert_eq!(store_body(&cache, 4, false), [1]);
         assert_eq!(store_body(&cache, 5, true), [2]);
@@ -702,7 +751,7 @@ mod tests {
         let allocated_count = Arc::new(AtomicU64::new(0));
         let probed_count = allocated_count.clone();
         let cache = BodyCache {
-            capacity_bytes: u64::MAX,
+            configured_capacity_bytes: Some(u64::MAX),
             disk_limit_bytes: 0.into(),
             space_probe: Box::new(move |_| {
                 let free_count = TOTAL_BLOCK_COUNT - probed_count.load(Ordering::Relaxed);

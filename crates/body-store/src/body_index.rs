@@ -85,7 +85,7 @@ fn parse_id(height: &str, digest: &str) -> Option<CommitmentId> {
 }
 
 /// Returns the most that the file of a witness occupies.
-pub(crate) fn get_disk_len(witness_len: u64) -> u64 {
+pub fn get_disk_len(witness_len: u64) -> u64 {
     (get_file_len(witness_len) + Announcement::ENCODED_LEN as u64).next_multiple_of(BLOCK_BYTES)
 }
 

@@ -10,7 +10,7 @@ use tracing::{debug, warn};
 use witness_commitment::{Announcement, Commitment, CommitmentId, VerifiedChunk};
 use witness_os::files::{DISK_ADVICE, is_out_of_space};
 
-use crate::body_cache::{PinnedCacheError, SpaceReservation};
+use crate::body_cache::{CacheError, SpaceReservation};
 use crate::body_index::Entry;
 use crate::repair_queue::RepairQueue;
 use crate::{BodyCache, BodyHost, BodySource, READ_RETRY_DELAY, is_transient_error};
@@ -51,7 +51,7 @@ fn is_backlog<'a>(writes: impl Iterator<Item = &'a Write>) -> bool {
 }
 
 fn describe_write_error(error: &io::Error) -> String {
-    match error.get_ref().is_some_and(|source| source.is::<PinnedCacheError>()) {
+    match error.get_ref().is_some_and(|source| source.is::<CacheError>()) {
         true => format!("cannot store witnesses: {error}"),
         false => format!("cannot store witnesses: {error}: {DISK_ADVICE}"),
     }
@@ -107,6 +107,11 @@ impl BodyQueue {
         drop(jobs);
         self.writer_has_work.notify_one();
         self.limit_queued_bytes();
+    }
+
+    /// Returns true if the writes that wait for the disk are a quarter of those that may.
+    pub fn has_write_backlog(&self) -> bool {
+        is_backlog(self.jobs.lock().writes.iter().skip(1))
     }
 
     fn update_backlog(&self, jobs: &Jobs) {
@@ -323,6 +328,9 @@ impl BodyQueue {
         self.update_finality();
         let report_loss = |id| self.host.report_lost_body(id);
         let result = self.restore_directory().and_then(|()| {
+            if self.host.is_archive() {
+                self.cache.enable_archive()?;
+            }
             self.cache.store_body(commitment, chunks, announcement, source, report_loss)
         });
         let warning = self.get_space_warning();

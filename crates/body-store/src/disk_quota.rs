@@ -153,6 +153,7 @@ impl BodyCache {
         let mut retry_delay = Duration::ZERO;
         while let Err(error) = write() {
             if !is_out_of_space(&error)
+                || (self.is_archive() && !new_entry.is_own)
                 || retry_delay > RECLAIM_TIMEOUT
                 || !self.lower_observed_limit(Some(new_entry), &mut handle_eviction)
             {

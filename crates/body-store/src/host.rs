@@ -7,6 +7,9 @@ use witness_commitment::{Commitment, CommitmentId, RawChunk, VerifiedAnnouncemen
 pub trait BodyHost: Send + Sync {
     fn get_finalized_height(&self) -> Option<u64>;
 
+    /// Returns true if this relay keeps every witness.
+    fn is_archive(&self) -> bool;
+
     /// Returns true if one of this relay's keys signed `commitment`, and its height is not final.
     fn is_own_unfinalized(&self, commitment: &Commitment) -> bool;
 

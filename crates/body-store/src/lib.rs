@@ -26,6 +26,7 @@
 
 #![forbid(unsafe_code)]
 
+mod archive;
 mod body_cache;
 mod body_file;
 mod body_index;
@@ -39,12 +40,16 @@ mod listing;
 mod repair_queue;
 mod rollback;
 
-pub use body_cache::{BodyCache, BodySource, CacheLimits, SpaceReservation};
+pub use archive::is_archive_directory;
+pub use body_cache::{
+    BodyCache, BodySource, CacheLimits, DEFAULT_DISK_CACHE_MIB, SpaceReservation,
+};
 pub use body_file::{
     BodyReader, READ_RETRY_DELAY, WITNESS_LEN_MAX, append_announcement, is_transient_error,
     write_body,
 };
+pub use body_index::get_disk_len;
 pub use body_queue::BodyQueue;
 pub use disk_space::compute_reserved_bytes;
 pub use host::BodyHost;
-pub use listing::{EvictableFile, count_bodies, list_evictable_files};
+pub use listing::{EvictableFile, list_evictable_files, measure_bodies};

@@ -13,9 +13,10 @@ pub struct EvictableFile {
     pub disk_len: u64,
 }
 
-/// Returns the number of body files in `directory`, which may be missing.
-pub fn count_bodies(directory: &Path) -> io::Result<usize> {
-    Ok(read_entries(directory)?.len())
+/// Returns the number of body files in `directory`, which may be missing, and the bytes that they occupy.
+pub fn measure_bodies(directory: &Path) -> io::Result<(u64, u64)> {
+    let entries = read_entries(directory)?;
+    Ok((entries.len() as u64, entries.iter().map(Entry::get_disk_len).sum()))
 }
 
 /// Returns the bodies that are not pinned, oldest first. Without a `finalized_height`, an own body

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use witness_body_store::{
-    BodyCache, BodyHost, BodyQueue, BodySource, CacheLimits, count_bodies, list_evictable_files,
+    BodyCache, BodyHost, BodyQueue, BodySource, CacheLimits, list_evictable_files, measure_bodies,
 };
 use witness_commitment::{
     Commitment, CommitmentId, Hash, RawChunk, SecretKey, VerifiedAnnouncement, VerifiedChunk,
@@ -20,7 +20,8 @@ use witness_commitment::{
 const TIMEOUT: Duration = Duration::from_secs(30);
 /// Two bodies fit into each of [`LIMITS`], and three do not.
 const WITNESS_LEN: usize = 400_000;
-const LIMITS: CacheLimits = CacheLimits { disk_cache_mib: 1, unfinalized_limit_mib: 1 };
+const LIMITS: CacheLimits =
+    CacheLimits { disk_cache_mib: Some(1), retention_blocks: None, unfinalized_limit_mib: 1 };
 const OWN_KEY: [u8; 32] = [1; 32];
 const OTHER_KEY: [u8; 32] = [2; 32];
 
@@ -60,6 +61,7 @@ enum Report {
 #[derive(Default)]
 struct CoreState {
     finalized_height: Option<u64>,
+    is_archive: bool,
     announcements: BTreeMap<CommitmentId, VerifiedAnnouncement>,
     memory_cache: BTreeMap<CommitmentId, Vec<VerifiedChunk>>,
 }
@@ -72,6 +74,10 @@ struct Host {
 impl BodyHost for Host {
     fn get_finalized_height(&self) -> Option<u64> {
         self.core.lock().finalized_height
+    }
+
+    fn is_archive(&self) -> bool {
+        self.core.lock().is_archive
     }
 
     fn is_own_unfinalized(&self, commitment: &Commitment) -> bool {
@@ -196,7 +202,7 @@ fn evicts_the_oldest_write_but_no_own_body_before_it_is_final() {
     store.core.lock().finalized_height = Some(1);
     store.receive_body(&Body::build(3, OTHER_KEY));
     store.assert_reports([Report::Lost(1), Report::Stored(3)]);
-    assert_eq!(count_bodies(&store.directory).unwrap(), 2);
+    assert_eq!(measure_bodies(&store.directory).unwrap().0, 2);
 }
 
 #[test]
@@ -247,7 +253,7 @@ fn keeps_a_damaged_own_file_until_peers_have_replaced_it() {
     store.damage_file();
     store.queue.discard_body(body.id);
     store.assert_reports([Report::Lost(1), Report::Demanded(1)]);
-    assert_eq!(count_bodies(&store.directory).unwrap(), 1);
+    assert_eq!(measure_bodies(&store.directory).unwrap().0, 1);
 
     store.receive_body(&body);
     drop(store);

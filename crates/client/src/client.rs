@@ -22,6 +22,7 @@ use crate::connection::{
     BodyError, Connection, RESPONSE_TIMEOUT, apply_timeout, attach_body, create_body, read_body,
     read_json,
 };
+use crate::history::SyncRequest;
 use crate::shared_buffer::{IdleBuffers, SharedBuffer};
 use crate::spare_buffer::SpareBuffer;
 use crate::types::*;
@@ -30,6 +31,11 @@ use crate::{Error, Result, WitnessStream};
 
 /// The slowest upload that a publish call waits for, in bytes per second.
 const UPLOAD_RATE_MIN: u64 = 1 << 20;
+
+/// Returns the value of `timeout_ms`.
+fn convert_timeout(timeout: Duration) -> u64 {
+    u64::try_from(timeout.as_millis()).unwrap_or(u64::MAX)
+}
 
 /// Events, each with the ID from which a later stream can resume.
 pub type EventStream = BoxStream<'static, Result<(String, RelayEvent)>>;
@@ -185,8 +191,51 @@ impl Client {
         if let Some(producer) = self.producer {
             path += &format!("{}producer={producer}", if self.epoch.is_some() { '&' } else { '?' });
         }
+        self.upload_witness(&path, Duration::ZERO, witness_len, body).await
+    }
+
+    /// Stores the `witness_len` bytes of `body` from a backup, if they match the block's commitment. The
+    /// relay waits up to `timeout` for that. With the producer's `signature`, no node need still have it.
+    pub async fn import_witness_stream(
+        &self,
+        height: u64,
+        block_hash: Hash,
+        signature: Option<Signature>,
+        timeout: Duration,
+        witness_len: u64,
+        body: impl Stream<Item = io::Result<Bytes>> + Send + 'static,
+    ) -> Result<CommitmentBody> {
+        let timeout_ms = convert_timeout(timeout);
+        let signature = signature.map_or(String::new(), |it| format!("&signature={it}"));
+        let path = format!("/v1/history/{height}/{block_hash}?timeout_ms={timeout_ms}{signature}");
+        // The relay waits for its readiness, and again for the commitment.
+        self.upload_witness(&path, timeout.saturating_mul(2), witness_len, body).await
+    }
+
+    /// Returns the body of the response, whose head must arrive within `response_timeout`.
+    pub(crate) async fn post_sync(
+        &self,
+        request: &SyncRequest,
+        timeout: Duration,
+        response_timeout: Duration,
+    ) -> Result<Incoming> {
+        let epoch = self.epoch.map_or(String::new(), |epoch| format!("&epoch={epoch}"));
+        let path = format!("/v1/sync?timeout_ms={}{epoch}", convert_timeout(timeout));
+        let head = self.build_request(Method::POST, &path).header(CONTENT_TYPE, "application/json");
+        let body = create_body(serde_json::to_vec(request)?);
+        Ok(self.connection.send_request(head, body, response_timeout).await?.into_body())
+    }
+
+    /// `wait` is how long the call at `path` may wait, beside the upload.
+    async fn upload_witness(
+        &self,
+        path: &str,
+        wait: Duration,
+        witness_len: u64,
+        body: impl Stream<Item = io::Result<Bytes>> + Send + 'static,
+    ) -> Result<CommitmentBody> {
         let request = self
-            .build_request(Method::PUT, &path)
+            .build_request(Method::PUT, path)
             .header(CONTENT_TYPE, "application/octet-stream")
             .header(CONTENT_LENGTH, witness_len)
             .header(EXPECT, "100-continue");
@@ -194,7 +243,8 @@ impl Client {
         let body =
             limit_to_call(enforce_len(body, witness_len), call.subscribe()).map_err(BodyError);
         let body = StreamBody::new(body.map_ok(Frame::data)).boxed_unsync();
-        let timeout = RESPONSE_TIMEOUT + Duration::from_secs(witness_len / UPLOAD_RATE_MIN);
+        let timeout = wait
+            .saturating_add(RESPONSE_TIMEOUT + Duration::from_secs(witness_len / UPLOAD_RATE_MIN));
         let (mut request, weak_call) = (attach_body(request, body)?, Arc::downgrade(&call));
         hyper::ext::on_informational(&mut request, move |_| {
             weak_call.upgrade().inspect(|call| call.send_replace(()));
@@ -323,7 +373,7 @@ impl Client {
         timeout: Duration,
         is_streamed: bool,
     ) -> Result<WitnessStream> {
-        let timeout_ms = u64::try_from(timeout.as_millis()).unwrap_or(u64::MAX);
+        let timeout_ms = convert_timeout(timeout);
         let mut path = format!(
             "/v1/witnesses/{height}/{block_hash}?timeout_ms={timeout_ms}&stream={is_streamed}"
         );

@@ -24,6 +24,7 @@
 mod client;
 mod connection;
 mod error;
+pub mod history;
 mod session;
 mod shared_buffer;
 mod spare_buffer;

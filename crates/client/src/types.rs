@@ -2,11 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 pub use witness_api_types::{
-    Activity, ChainView, Counters, Evidence, Flow, Header, HostUsage, Offense, PeerInfo,
-    PostedHeader, Roster, RosterNode, ScheduleUpdate, Timeline, Timestamp, Turn, Verdict,
+    Activity, ChainView, Counters, Evidence, Flow, Header, HistoryReport, HostUsage, Offense,
+    PeerInfo, PostedHeader, Roster, RosterNode, ScheduleUpdate, Timeline, Timestamp, Turn, Verdict,
     VersionedTurn, WaitingFor, Waits, WitnessState,
 };
-pub use witness_commitment::{Announcement, ChainId, Commitment, Hash, PublicKey};
+pub use witness_commitment::{Announcement, ChainId, Commitment, Hash, PublicKey, Signature};
 
 /// The response header that identifies one run of a relay process.
 pub const INSTANCE_HEADER: &str = "relay-instance";
@@ -208,6 +208,8 @@ pub struct Status {
     /// The version that applies to the next block. It is lower while a roster is pending.
     pub active_roster_version: Option<u64>,
     pub connected_peer_count: usize,
+    #[serde(flatten)]
+    pub history: HistoryReport,
     pub uptime_s: u64,
     /// The Unix time of the start in microseconds, or 0 for an earlier release.
     #[serde(default)]

@@ -15,8 +15,10 @@
 
 #![forbid(unsafe_code)]
 
+mod backfill;
 mod chain_feed;
 mod forecast_ledger;
+mod holdings;
 mod interface;
 mod node;
 mod observer_load;
@@ -27,7 +29,7 @@ mod topology;
 mod wait_meter;
 
 pub use interface::*;
-pub use node::{FollowerReport, Node};
+pub use node::{FollowerReport, Node, PREFETCH_BLOCKS_MAX};
 pub use record::{Record, StoredState};
 pub use timelines::RecentBlock;
 pub use witness_api_types::report::*;
@@ -43,6 +45,7 @@ pub use witness_peers::{
 };
 pub use witness_primitives::{ConnectionId, SocketSample, Timestamp};
 pub use witness_roster_exchange::{Authorities, ExchangeConfig, RosterAgreement, sign_roster};
+pub use witness_strategy::find_holder_period;
 pub use witness_wire::{self as wire, Blake3Chunks, ChunkScheme, Message};
 
 /// The bounds that drivers need.

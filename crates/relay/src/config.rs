@@ -116,15 +116,23 @@ impl Default for ApiConfig {
 #[serde(deny_unknown_fields, default)]
 pub struct StorageConfig {
     pub memory_cache_mib: u32,
-    /// At 0, only a producer's own witnesses are stored.
-    pub disk_cache_mib: u32,
+    /// The final heights whose witnesses stay on disk. `None`: as many as `disk_cache_mib` holds.
+    pub retention_blocks: Option<u32>,
+    /// At 0, only a producer's own witnesses are stored. `None`: 16,384, or no cap with
+    /// `retention_blocks` and at an archive.
+    pub disk_cache_mib: Option<u32>,
     /// The space for own witnesses that are not final. At 0, all that the disk has.
     pub unfinalized_limit_mib: u32,
 }
 
 impl Default for StorageConfig {
     fn default() -> Self {
-        Self { memory_cache_mib: 256, disk_cache_mib: 16384, unfinalized_limit_mib: 0 }
+        Self {
+            memory_cache_mib: 256,
+            retention_blocks: None,
+            disk_cache_mib: None,
+            unfinalized_limit_mib: 0,
+        }
     }
 }
 
@@ -272,6 +280,7 @@ impl Config {
         for (key, value) in [
             ("network.uplink_mbit", network.uplink_mbit),
             ("storage.memory_cache_mib", Some(self.storage.memory_cache_mib)),
+            ("storage.retention_blocks", self.storage.retention_blocks),
         ] {
             ensure!(value != Some(0), "{key} is 0: expected at least 1");
         }

@@ -258,11 +258,13 @@ fn open_relay(
 
     let identity_key = files.identity_key.clone();
     let clock = Clock::start();
-    let node = Node::new(
+    let mut node = Node::new(
         clock.get_time(),
         build_node_config(config, files, signers.list_producers()),
         stored,
     );
+    let retention_blocks = config.storage.retention_blocks.map(u64::from);
+    node.configure_history(clock.get_time(), retention_blocks, body_cache.is_archive());
     let engine = match wrapper {
         Some(wrap_node) => wrap_node(node),
         None => Box::new(node),

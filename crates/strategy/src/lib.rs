@@ -5,6 +5,7 @@
 
 #![forbid(unsafe_code)]
 
+mod archives;
 mod mesh;
 mod regions;
 mod sample;
@@ -21,6 +22,7 @@ use witness_transfer::{LinkPolicy, ServiceClass};
 use witness_wire::LinkUse;
 
 pub use mesh::Mesh;
+pub use shares::find_holder_period;
 pub use swarm::{RecoveryState, Swarm};
 
 /// One open connection.
@@ -57,6 +59,8 @@ pub enum Shortfall {
     /// No peer has the data of this height. Report it again, at most 24 s later, while that lasts:
     /// first its expected holders are dialed, and after 3 s all roster nodes in turn.
     Holder { height: u64 },
+    /// No peer supplies an old witness or its commitment, so the archives are dialed.
+    Archive,
     /// So many recipients of this node's scatter have failed that its other connections may have too.
     Recipients,
     /// No peer knows the commitment that a header names.

@@ -26,6 +26,11 @@ pub(crate) struct Shares {
     shares: Vec<Share>,
 }
 
+/// Returns of how many heights `identity` stores one, or `None` unless `roster` lists it.
+pub fn find_holder_period(roster: &Roster, identity: &PublicKey) -> Option<u64> {
+    Some(Shares::new(&Arc::new(roster.clone())).shares[roster.find_index(identity)?].period.into())
+}
+
 impl Shares {
     /// The members of each region take turns, so every region has a holder. Each region continues
     /// the count of the preceding one, so that no two round down at the same heights. A region with

@@ -10,6 +10,7 @@ use witness_peers::{PeerRole, Roster, Rosters};
 use witness_primitives::{SECOND_US, Timestamp, TokenBucket};
 use witness_transfer::{LinkPolicy, PushGroup, RECIPIENT_COUNT_MAX};
 
+use crate::archives::Archives;
 use crate::regions::Regions;
 use crate::sample::{Sample, get_sample_len};
 use crate::search::Search;
@@ -53,6 +54,7 @@ pub struct Swarm {
     /// Of each admitted roster, by ascending version.
     shares: Vec<Shares>,
     search: Search,
+    archives: Archives,
     /// A stalled download has ended, so the targets of `search` that supplied it become neighbors.
     has_recovered: bool,
     /// The neighbors that this node dials for good.
@@ -92,6 +94,7 @@ impl Swarm {
         let mut swarm = Self {
             shares: rosters.iter_rosters().map(Shares::new).collect(),
             search: Search::new(rosters.iter_rosters().cloned().collect(), *seed),
+            archives: Archives::new(&regions),
             has_recovered: false,
             neighbors: BTreeSet::new(),
             extra_neighbors: BTreeMap::new(),
@@ -307,6 +310,7 @@ impl Strategy for Swarm {
         self.search.update_targets(now, view.links, |identity| {
             *identity != own_identity && !self.neighbors.contains(identity)
         });
+        self.archives.remove_unused_targets(now, view.links);
         match view.is_origin {
             true => self.sample.update_nodes(now, &self.regions, view.links),
             false => self.sample.remove_all_nodes(),
@@ -315,6 +319,7 @@ impl Strategy for Swarm {
             .iter()
             .chain(self.extra_neighbors.keys())
             .chain(self.search.iter_targets())
+            .chain(self.archives.iter_targets())
             .chain(self.sample.list_nodes())
             .copied()
             .collect()
@@ -359,7 +364,8 @@ impl Strategy for Swarm {
             let is_near = region == own_region && is_expected;
             let policy = LinkPolicy {
                 is_neighbor,
-                is_searched: self.search.is_target(&link.identity),
+                is_searched: self.search.is_target(&link.identity)
+                    || self.archives.is_target(&link.identity),
                 is_unsolicited: !is_own && !self.sample.contains_node(&link.identity),
                 is_scatter_target: is_expected || self.sample.contains_node(&link.identity),
                 is_extra_target: self.sample.is_extra_node(&link.identity),
@@ -384,7 +390,8 @@ impl Strategy for Swarm {
         match shortfall {
             Shortfall::Peer(identity) | Shortfall::Unreachable(identity) => {
                 let is_only_sampled = (self.sample.contains_node(&identity)
-                    || self.search.is_target(&identity))
+                    || self.search.is_target(&identity)
+                    || self.archives.is_target(&identity))
                     && !self.is_own_neighbor(&identity);
                 let Some(region) = self.regions.find_region(&identity).filter(|_| !is_only_sampled)
                 else {
@@ -419,6 +426,7 @@ impl Strategy for Swarm {
                 self.search_every_region(now, is_gateway)
                     | self.search_every_region(now, |swarm, it| swarm.has_share(it, height))
             }
+            Shortfall::Archive => self.archives.add_targets(now),
             Shortfall::Recipients => {
                 let Self { sample, regions, neighbors, extra_neighbors, .. } = self;
                 sample.add_extra_nodes(now, regions, |it| {

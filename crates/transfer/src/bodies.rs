@@ -143,8 +143,8 @@ impl<S: ChunkScheme> Bodies<S> {
         self.stored.contains(id)
     }
 
-    pub fn list_stored(&self) -> impl Iterator<Item = &CommitmentId> {
-        self.stored.iter()
+    pub fn get_stored(&self) -> &BTreeSet<CommitmentId> {
+        &self.stored
     }
 
     /// Returns true if the whole body is in memory or on disk.

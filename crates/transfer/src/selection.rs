@@ -198,7 +198,7 @@ impl<S: ChunkScheme> Selection<'_, S> {
 
     /// Returns true if the download of a missed witness may start, beside the open ones and those
     /// with `queried_chunk_counts`.
-    fn has_room_for_missed(
+    pub fn has_room_for_missed(
         &self,
         now: Timestamp,
         commitment: &Commitment,

@@ -63,6 +63,8 @@ define_frames! {
     88 => LookupRequest,
     89 => LookupReply,
     96 => Standby,
+    120 => HoldingsRequest,
+    121 => HoldingsReply,
     104 => QueryRefusal,
     105 => SummaryRequest,
     106 => Summary,

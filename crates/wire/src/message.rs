@@ -47,6 +47,9 @@ pub enum Message<R> {
     QueryRefusal(crate::QueryRefusal),
     SummaryRequest(crate::SummaryRequest),
     Summary(Box<crate::SignedSummary>),
+    /// Of [`Extensions::HISTORY`].
+    HoldingsRequest(crate::HoldingsRequest),
+    HoldingsReply(crate::HoldingsReply),
     /// A frame of a later release. `len` counts the bytes after `frame_type`.
     Unknown {
         frame_type: u8,
@@ -82,6 +85,8 @@ impl Extensions {
     pub const SEGMENT: Self = Self(1 << 5);
     /// An origin can ask a peer to send it no offers.
     pub const STANDBY: Self = Self(1 << 6);
+    /// Lists of the heights at which a peer holds witnesses.
+    pub const HISTORY: Self = Self(1 << 10);
     const NAMES: &[(Self, &str)] = &[
         (Self::PUSH, "push"),
         (Self::ROSTER, "roster"),
@@ -90,9 +95,17 @@ impl Extensions {
         (Self::LOOKUP, "lookup"),
         (Self::SEGMENT, "segment"),
         (Self::STANDBY, "standby"),
+        (Self::HISTORY, "history"),
     ];
     /// Every extension of this release.
-    pub const SUPPORTED: Self = Self((1 << Self::NAMES.len()) - 1);
+    pub const SUPPORTED: Self = {
+        let (mut bits, mut index) = (0, 0);
+        while index < Self::NAMES.len() {
+            bits |= Self::NAMES[index].0.0;
+            index += 1;
+        }
+        Self(bits)
+    };
 
     pub fn contains(self, other: Self) -> bool {
         self.0 & other.0 == other.0

@@ -190,6 +190,17 @@ fn generate_transfer_message() -> impl Strategy<Value = RawMessage> {
         (generate_id(), generate_indexes())
             .prop_map(|(id, indexes)| Message::Reject(Reject { id, indexes })),
         generate_id().prop_map(Message::Withdraw),
+        any::<u64>()
+            .prop_map(|page_index| Message::HoldingsRequest(HoldingsRequest { page_index })),
+        (any::<(u64, Option<u64>)>(), generate_progress()).prop_map(
+            |((page_index, oldest_height), it)| {
+                Message::HoldingsReply(HoldingsReply {
+                    page_index,
+                    oldest_height,
+                    offsets: it.chunks,
+                })
+            }
+        ),
         (generate_id(), any::<bool>())
             .prop_map(|(id, is_standby)| Message::Standby(Standby { id, is_standby })),
         (generate_progress(), delivery, chunk)
@@ -397,7 +408,7 @@ fn commitment_of_an_unknown_version_is_skipped() {
 
 #[test]
 fn each_supported_extension_bit_has_one_name() {
-    for bit in 0..Extensions::SUPPORTED.0.count_ones() {
+    for bit in (0..64).filter(|bit| Extensions::SUPPORTED.contains(Extensions(1 << bit))) {
         assert_eq!(Extensions(1 << bit).list_names().count(), 1, "bit {bit}");
     }
 }

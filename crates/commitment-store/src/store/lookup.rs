@@ -304,7 +304,7 @@ impl CommitmentStore {
         }
     }
 
-    fn recall_commitment(
+    pub(super) fn recall_commitment(
         &mut self,
         now: Timestamp,
         key: CommitmentKey,

@@ -5,6 +5,7 @@ mod confirmation;
 mod exchange;
 mod header_roots;
 mod headers;
+mod history;
 mod lookup;
 mod query;
 mod retention;

@@ -21,10 +21,17 @@ const RECALL_US: u64 = 60 * SECOND_US;
 
 #[derive(Debug)]
 pub(super) struct Retention {
+    /// The limit on entries, other than those of `retained_body_count`.
     count_max: usize,
+    /// The stored bodies that a configured retention or an archive keeps.
+    retained_body_count: usize,
+    /// Finality removes nothing that may be on the chain, and a full store nothing that has a body.
+    is_archive: bool,
     /// Below it, only commitments with bodies and those in `recalled_until` are left.
     first_unpruned_height: u64,
     recalled_until: BTreeMap<CommitmentKey, Timestamp>,
+    /// The recalled choices that a range read, an import or an archive has asked for since the start.
+    pub requested_keys: BTreeSet<CommitmentKey>,
     /// Set while the store is full and refuses commitments.
     next_scan_at: Option<Timestamp>,
     /// See [`StoreRecord::UntrackedHeight`].
@@ -35,8 +42,11 @@ impl Retention {
     pub fn new(count_max: usize, untracked_height: Option<u64>) -> Self {
         Self {
             count_max,
+            retained_body_count: 0,
+            is_archive: false,
             first_unpruned_height: 0,
             recalled_until: BTreeMap::new(),
+            requested_keys: BTreeSet::new(),
             next_scan_at: None,
             untracked_height,
         }
@@ -53,7 +63,12 @@ impl Retention {
     }
 
     pub fn get_count_max(&self) -> usize {
-        self.count_max
+        self.count_max + self.retained_body_count
+    }
+
+    /// Extends the recall of `key`, if it has one.
+    pub fn renew_recall(&mut self, now: Timestamp, key: &CommitmentKey) {
+        self.recalled_until.entry(*key).and_modify(|until| *until = now + RECALL_US);
     }
 }
 
@@ -68,11 +83,20 @@ impl CommitmentStore {
         self.prune_unused([key]);
     }
 
+    /// Raises the limit on entries by `body_count`, and with `is_archive` keeps the final ones.
+    pub fn set_retained_bodies(&mut self, body_count: usize, is_archive: bool) {
+        (self.retention.retained_body_count, self.retention.is_archive) = (body_count, is_archive);
+    }
+
     /// Returns true if the validator can no longer get the witness of `key`. While a final commitment
-    /// is on record its body can be fetched, but a recalled one serves only peers.
+    /// is on record its body can be fetched, but a recalled one serves only peers until it is requested.
     pub(super) fn is_pruned(&self, key: &CommitmentKey) -> bool {
         match self.chain.is_finalized(key.height) {
-            true => self.table.get_choice(key).is_none() || self.tombstones.contains_key(key),
+            true => {
+                self.table.get_choice(key).is_none()
+                    || (self.tombstones.contains_key(key)
+                        && !self.retention.requested_keys.contains(key))
+            }
             false => self.table.get_entry(key).is_none() && self.has_lost_tombstone(key),
         }
     }
@@ -107,7 +131,7 @@ impl CommitmentStore {
     /// a removed choice returns only on demand, because reconciliation would otherwise fill it again.
     pub(super) fn is_closed(&self, key: &CommitmentKey) -> bool {
         let is_demanded = self.chain.has_header(key) || self.lookups.is_open(key);
-        let has_room = self.table.count_entries() < self.retention.count_max / 2;
+        let has_room = self.table.count_entries() < self.retention.get_count_max() / 2;
         self.has_lost_tombstone(key)
             || (self.tombstones.contains_key(key) && !is_demanded && !has_room)
     }
@@ -142,6 +166,7 @@ impl CommitmentStore {
             key.height < self.retention.first_unpruned_height
                 && !self.retention.recalled_until.contains_key(key)
                 && self.table.get_entry(key).is_some_and(|entry| !entry.is_body_held())
+                && !(self.retention.is_archive && self.may_be_on_chain(key.get_block()))
         };
         self.prune_entries(keys.into_iter().filter(is_unused).collect());
     }
@@ -184,6 +209,7 @@ impl CommitmentStore {
     fn prune_entries(&mut self, keys: Vec<CommitmentKey>) {
         self.add_tombstones(&keys);
         for key in keys {
+            self.retention.requested_keys.remove(&key);
             self.outputs.extend(self.table.remove_entry(key).map(Output::Discarded));
             if self.chain.has_header(&key) {
                 self.remove_header(key.get_block());
@@ -210,7 +236,7 @@ impl CommitmentStore {
             let heights = Heights::new(first, end - 1);
             self.prune_unused(self.table.list_keys(heights));
             for key in self.chain.list_headers(heights).collect::<Vec<_>>() {
-                if self.table.get_entry(&key).is_none() {
+                if self.table.get_entry(&key).is_none() && !self.retention.is_archive {
                     self.remove_header(key.get_block());
                 }
             }
@@ -222,7 +248,7 @@ impl CommitmentStore {
     /// Returns true if the live `key` may exceed the limit, because old commitments from catch-up fill
     /// the store and cannot expire yet.
     pub(super) fn has_reserve(&self, key: &CommitmentKey) -> bool {
-        let count_max = self.retention.count_max;
+        let count_max = self.retention.get_count_max();
         !self.catch_up.is_ready()
             && self.table.count_entries() < count_max + count_max / BATCH_DIVISOR
             && !self.catch_up.get_dropped_heights().contains(key.height)
@@ -236,13 +262,15 @@ impl CommitmentStore {
 
     /// Returns true if the store is below its limit, after freeing what it may.
     pub(super) fn make_room(&mut self, now: Timestamp) -> bool {
-        let count_max = self.retention.count_max;
+        let count_max = self.retention.get_count_max();
         if self.table.count_entries() >= count_max {
             if self.retention.next_scan_at.is_some_and(|at| now < at) {
                 return false;
             }
             let batch_len = self.table.count_entries() + 1 - count_max + count_max / BATCH_DIVISOR;
-            let keys = self.table.list_entries(Heights::ALL.to_blocks()).map(|(key, _)| key);
+            let keys = (self.table.list_entries(Heights::ALL.to_blocks()))
+                .filter(|(_, entry)| !(self.retention.is_archive && entry.is_body_held()))
+                .map(|(key, _)| key);
             let finalized = keys.take_while(|key| self.chain.is_finalized(key.height));
             self.prune_entries(finalized.take(batch_len).collect());
             // Before readiness the validator may not have sent its headers again.

@@ -3,6 +3,7 @@
 
 mod chain;
 mod followers;
+mod history;
 mod outputs;
 mod queries;
 mod rosters;
@@ -26,6 +27,7 @@ use witness_wire::{
 };
 
 pub use self::followers::FollowerReport;
+pub use self::history::PREFETCH_BLOCKS_MAX;
 use crate::chain_feed::ChainFeed;
 use crate::forecast_ledger::ForecastLedger;
 use crate::observer_load::ObserverLoad;
@@ -52,6 +54,7 @@ pub struct Node<S: ChunkScheme> {
     restricted_peers: PeerSet,
     topology: Topology,
     chain_feed: ChainFeed,
+    history: history::History,
     /// Why turns of each trusted peer were refused in the current epoch.
     trusted_turn_errors: BTreeMap<PublicKey, ChainError>,
     /// See [`Self::get_final_header_height`].
@@ -132,6 +135,7 @@ impl<S: ChunkScheme> Node<S> {
             restricted_peers: PeerSet::default(),
             topology,
             chain_feed: ChainFeed::default(),
+            history: history::History::default(),
             trusted_turn_errors: BTreeMap::new(),
             final_header_height: None,
             upstream_limits: PeerMap::new(),
@@ -201,6 +205,9 @@ impl<S: ChunkScheme> Node<S> {
         {
             self.roster_exchange.add_peer(&self.peers, peer);
         }
+        if extensions.contains(Extensions::HISTORY) {
+            self.history.holdings.add_peer(peer);
+        }
     }
 
     fn update_standing(&mut self, now: Timestamp, peer: PeerKey) {
@@ -245,6 +252,15 @@ impl<S: ChunkScheme> Node<S> {
                 &request,
             )),
             Message::LookupReply(reply) => self.store.handle_lookup_reply(now, peer, &reply),
+            Message::HoldingsRequest(request) => {
+                Ok(self.receive_holdings_request(now, peer, request))
+            }
+            Message::HoldingsReply(reply) => {
+                Ok(match self.history.holdings.add_reply(peer, &reply) {
+                    true => FrameClass::Control,
+                    false => FrameClass::Useless,
+                })
+            }
             Message::Chunk { ref progress, ref chunk, .. } => {
                 let (id, index) = (progress.id, S::get_index(chunk));
                 let outcome = self.transfers.handle_message(now, peer, message, &self.store);
@@ -329,6 +345,7 @@ impl<S: ChunkScheme> Node<S> {
         if *class == FrameClass::Useful {
             self.peers.record_useful_chunk(now, peer, len);
             self.transfers.refund_padding(peer, len);
+            self.history.holdings.refund_chunk(peer, len);
             self.timelines.record_chunk(now, &id, self.peers.get_identity(peer), len);
         } else {
             self.counters.duplicate_bytes_received += len;
@@ -387,6 +404,7 @@ impl<S: ChunkScheme> Node<S> {
             }
             self.charge_forecasts(now);
             self.update_observer_load(now);
+            self.maintain_history(now);
             self.route_outputs(now);
             for peer in Vec::from_iter(self.restricted_peers.iter()) {
                 self.update_standing(now, peer);

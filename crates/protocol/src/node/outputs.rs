@@ -52,6 +52,7 @@ impl<S: ChunkScheme> Node<S> {
                     self.roster_exchange.remove_peer(peer);
                     self.store.remove_peer(peer);
                     self.chain_feed.remove_peer(peer);
+                    self.history.holdings.remove_peer(peer);
                     self.transfers.remove_peer(now, peer);
                     self.topology.remove_peer(peer);
                     self.restricted_peers.remove(peer);
@@ -103,6 +104,7 @@ impl<S: ChunkScheme> Node<S> {
                     self.timelines.record_acceptance(now, servable.get_id());
                     self.transfers.update_priorities(now, &self.store);
                     self.store_body(servable.get_id());
+                    self.queue_backfill(now, servable.get_commitment().into());
                 }
                 StoreOutput::Discarded(id) => {
                     self.timelines.remove_timeline(&id);
@@ -117,12 +119,13 @@ impl<S: ChunkScheme> Node<S> {
                 }
                 StoreOutput::Ready => {
                     self.actions.push_back(Action::Ready);
-                    // Catch-up has found no commitment for these.
+                    // Catch-up has found no commitment for these. An archive may have the only copies.
+                    let is_archive = self.is_archive();
                     for id in self
                         .transfers
                         .list_stored()
                         .into_iter()
-                        .filter(|id| !self.store.contains_id(id))
+                        .filter(|id| !self.store.contains_id(id) && !is_archive)
                     {
                         self.transfers.discard_body(now, id);
                     }
@@ -131,6 +134,7 @@ impl<S: ChunkScheme> Node<S> {
                     self.actions.push_back(Action::EvidenceRecorded(evidence))
                 }
                 StoreOutput::CommitmentPruned(CommitmentKey { height, .. }) => {
+                    self.topology.report_shortfall(now, Shortfall::Archive);
                     self.topology.report_shortfall(now, Shortfall::Holder { height })
                 }
                 StoreOutput::CommitmentOverdue => {
@@ -148,6 +152,9 @@ impl<S: ChunkScheme> Node<S> {
                         self.peers.charge_padding(now, peer, len.into());
                     } else if let Message::Chunk { progress, chunk, .. } = &message {
                         self.count_sent_chunk(now, peer, &progress.id, S::get_index(chunk));
+                    } else if matches!(&message, Message::Request(request) if !request.is_live) {
+                        let len = wire::get_frame_len::<S>(&message) + wire::RECORD_OVERHEAD_LEN;
+                        self.history.holdings.charge_request(now, peer, len as u64);
                     }
                     self.send_message(peer, message);
                 }
@@ -179,7 +186,10 @@ impl<S: ChunkScheme> Node<S> {
                     self.peers.refund_wasted(now, peer, len);
                     self.peers.record_useful_chunk(now, peer, len);
                 }
-                TransferOutput::BodyChanged(id) => self.report_body(id),
+                TransferOutput::BodyChanged(id) => {
+                    self.report_body(id);
+                    self.queue_lost_body(now, &id);
+                }
                 TransferOutput::PeerOverdue(peer, id) => {
                     let identity = self.peers.get_identity(peer);
                     self.counters.requests_expired += 1;
@@ -207,6 +217,7 @@ impl<S: ChunkScheme> Node<S> {
                         height: commitment.height,
                     };
                     self.topology.report_timeout(now, shortfall);
+                    self.report_old_stall(now, &commitment);
                 }
             }
         }
@@ -245,7 +256,7 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     fn store_body(&mut self, id: CommitmentId) {
-        if self.topology.is_holder(id.height) {
+        if self.is_holder(id.height) {
             self.transfers.store_body(&id, &self.store);
         }
     }

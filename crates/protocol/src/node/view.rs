@@ -44,7 +44,12 @@ impl<S: ChunkScheme> Node<S> {
         mut headers: Vec<PostedHeader>,
     ) -> Result<Vec<VersionedTurn>, ChainError> {
         let previous = self.get_chain_view().clone();
-        let overriding_turns = self.store.update_chain_with_headers(now, update, &mut headers)?;
+        let lowered = self.lower_finality(update);
+        let applied = lowered.as_ref().unwrap_or(update);
+        let overriding_turns = self.store.update_chain_with_headers(now, applied, &mut headers)?;
+        if lowered.is_some() {
+            self.defer_finality(update);
+        }
         if *self.get_chain_view() != previous {
             self.handle_view_change(now, &previous);
         } else {

@@ -52,7 +52,11 @@ impl Api {
     }
 
     /// Adds `headers` in batches. Returns true if one is a correction, which must be durable before the reply.
-    async fn add_headers(&self, epoch: u64, headers: &[PostedHeader]) -> Result<bool, ApiError> {
+    pub(super) async fn add_headers(
+        &self,
+        epoch: u64,
+        headers: &[PostedHeader],
+    ) -> Result<bool, ApiError> {
         let mut has_correction = false;
         for (index, batch) in headers.chunks(HEADERS_PER_UPDATE).enumerate() {
             if index > 0 {

@@ -5,6 +5,7 @@ use std::fmt::Display;
 use axum::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
+use witness_client::history::SyncFailure;
 use witness_client::types::ErrorBody;
 use witness_commitment::Hash;
 use witness_protocol::{ChainError, ScheduleError, WaitingFor, WitnessState};
@@ -73,6 +74,28 @@ impl ApiError {
         )
     }
 
+    /// `oldest_height` is the lowest that the peers claim to hold.
+    pub(super) fn range_not_available(
+        height: u64,
+        state: WitnessState,
+        oldest_height: Option<u64>,
+    ) -> Self {
+        let mut message = describe_state(&format!("witness at height {height}"), state, None);
+        let is_missing =
+            matches!(state, WitnessState::AwaitingCommitment | WitnessState::Unavailable);
+        if let Some(oldest_height) = oldest_height.filter(|it| is_missing && height < *it) {
+            message += &format!(
+                "; the oldest height at the relay's peers is {oldest_height}: start there, or import \
+                 the witness at any node"
+            );
+        }
+        Self::new(Cause::WitnessNotAvailable(state), message)
+    }
+
+    pub(super) fn into_sync_failure(self) -> SyncFailure {
+        SyncFailure { status: self.status.as_u16(), error: self.body }
+    }
+
     pub(super) fn commitment_not_available(
         state: WitnessState,
         rejected_root: Option<Hash>,
@@ -132,7 +155,10 @@ fn describe_state(subject: &str, state: WitnessState, rejected_root: Option<Hash
         }
         WitnessState::Descheduled => "a newer schedule has replaced the block's signer",
         WitnessState::Equivocated => "the producer signed two witnesses and neither is pinned",
-        WitnessState::Pruned => "the height is final and the witness is no longer held",
+        WitnessState::Pruned => {
+            "the height is final at this relay, which has no commitment for it: POST /v1/sync and \
+             `witness-relay sync` fetch a witness of the last 131,072 final heights from the peers"
+        }
     };
     format!("the {subject} is not available: the state is {state}, because {reason}")
 }

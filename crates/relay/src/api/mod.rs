@@ -9,6 +9,7 @@ mod error_cause;
 mod events;
 mod extract;
 mod half_close;
+mod import;
 mod monitoring;
 mod pauses;
 mod publish;
@@ -20,6 +21,7 @@ mod server;
 mod shared_buffers;
 mod signing_status;
 mod stored_body;
+mod sync;
 mod upload;
 mod waiters;
 mod witness_body;
@@ -73,6 +75,8 @@ struct Api {
     response_slots: ResponseSlots,
     shared_buffers: Arc<SharedBuffers>,
     disk_read_slots: Arc<Semaphore>,
+    read_ahead_slots: Arc<Semaphore>,
+    sync_slots: Arc<Semaphore>,
     read_priority: ReadPriority,
     read_times: ReadTimes,
     pauses: Pauses,
@@ -117,6 +121,8 @@ pub(crate) fn start_servers(config: &Config, relay: Arc<Relay>) -> anyhow::Resul
         response_slots: ResponseSlots::default(),
         shared_buffers: Arc::new(SharedBuffers::new(config.api.shared_buffers_mib)),
         disk_read_slots: Arc::new(Semaphore::new(stored_body::DISK_READS_MAX)),
+        read_ahead_slots: Arc::new(Semaphore::new(stored_body::READ_AHEAD_BATCHES_MAX)),
+        sync_slots: Arc::new(Semaphore::new(sync::SYNC_CALLS_MAX)),
         read_priority: ReadPriority::default(),
         read_times: ReadTimes::default(),
         pauses: Pauses::default(),
@@ -180,6 +186,8 @@ fn build_api_routes() -> Router<Arc<Api>> {
             "/v1/commitments/{height}/{block_hash}",
             get(read::get_commitment).put(read::pin_commitment),
         )
+        .route("/v1/sync", post(sync::post_sync))
+        .route("/v1/history/{height}/{block_hash}", put(import::import_witness))
         .route("/v1/evidence", get(monitoring::list_evidence))
 }
 

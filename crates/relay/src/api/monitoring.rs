@@ -179,6 +179,7 @@ pub(super) async fn get_status(State(api): ApiState) -> Json<Status> {
         roster_hash: rosters.latest_hash,
         active_roster_version: rosters.active_version,
         connected_peer_count: status.connected_peer_count,
+        history: api.relay.engine.query_node(|node| node.describe_history()),
         uptime_s: api.relay.engine.clock.get_uptime_s(),
         started_at: api.started_at,
         warnings: list_warnings(&api, &status, refusal),

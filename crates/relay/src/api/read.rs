@@ -118,7 +118,7 @@ fn find_witness(
     Ok((node.get_commitment(block).ok_or(state)?.commitment, is_stored))
 }
 
-async fn acquire_response_slot(
+pub(super) async fn acquire_response_slot(
     api: &Api,
     block: BlockId,
     closer: ConnectionCloser,

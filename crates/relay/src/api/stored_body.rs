@@ -1,10 +1,13 @@
 //! Reading a witness from the disk cache for a client. Every chunk is verified again.
 
+use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout_at};
 use tracing::warn;
 use witness_body_store::{BodyCache, READ_RETRY_DELAY, is_transient_error};
@@ -22,16 +25,70 @@ const CHUNKS_PER_READ: u32 = 8;
 /// A request waits for the verification of a file until its `timeout_ms` ends, and at least this long.
 const VERIFICATION_WAIT_MIN: Duration = Duration::from_secs(20);
 
-/// Returns the chunks from `first_index` on, or none if the caller must ask the core again.
-pub(super) async fn read_stored_batch(
-    api: &Api,
+/// The batches that are read before a client needs them: for all responses, and for one.
+pub(super) const READ_AHEAD_BATCHES_MAX: usize = 16;
+const RESPONSE_READ_AHEAD_BATCHES_MAX: usize = 4;
+
+type BatchResult = Result<Vec<VerifiedChunk>, ApiError>;
+
+/// A batch that is read ahead. A drop cancels it.
+struct PendingBatch {
+    first_index: u32,
+    task: JoinHandle<BatchResult>,
+    _slot: OwnedSemaphorePermit,
+}
+
+impl Drop for PendingBatch {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+/// Reads and verifies the next batches of one response while the socket takes the previous one.
+#[derive(Default)]
+pub(super) struct StoredReader {
+    /// In ascending order, without a gap.
+    pending: VecDeque<PendingBatch>,
+}
+
+impl StoredReader {
+    /// Returns the chunks from `first_index` on, or none if the caller must ask the core again.
+    pub(super) async fn read_batch(
+        &mut self,
+        api: &Arc<Api>,
+        commitment: Commitment,
+        first_index: u32,
+        deadline: Instant,
+    ) -> BatchResult {
+        let batch = self.pending.pop_front_if(|batch| batch.first_index == first_index);
+        if batch.is_none() {
+            self.pending.clear();
+        }
+        let mut index = self.pending.back().map_or(first_index, |batch| batch.first_index);
+        while index + CHUNKS_PER_READ < commitment.get_chunk_count()
+            && self.pending.len() < RESPONSE_READ_AHEAD_BATCHES_MAX
+            && let Ok(_slot) = api.read_ahead_slots.clone().try_acquire_owned()
+        {
+            index += CHUNKS_PER_READ;
+            let task = tokio::spawn(read_stored_batch(api.clone(), commitment, index, deadline));
+            self.pending.push_back(PendingBatch { first_index: index, task, _slot });
+        }
+        match batch {
+            Some(mut batch) => (&mut batch.task).await.map_err(|_| ApiError::stopping())?,
+            None => read_stored_batch(api.clone(), commitment, first_index, deadline).await,
+        }
+    }
+}
+
+async fn read_stored_batch(
+    api: Arc<Api>,
     commitment: Commitment,
     first_index: u32,
     deadline: Instant,
-) -> Result<Vec<VerifiedChunk>, ApiError> {
+) -> BatchResult {
     let indexes = first_index..commitment.get_chunk_count().min(first_index + CHUNKS_PER_READ);
     let read = move |cache: &BodyCache| read_stored_chunks(cache, commitment, indexes)?.collect();
-    Ok(read_from_disk(api, commitment, deadline, read).await?.unwrap_or_default())
+    Ok(read_from_disk(&api, commitment, deadline, read).await?.unwrap_or_default())
 }
 
 /// Verifies every chunk of a stored body, without keeping any. A damaged body is discarded.

@@ -17,7 +17,7 @@ use witness_protocol::{BlockId, ReadResult, WitnessState};
 
 use super::response_slots::{IdleCause, ResponseSlot};
 use super::shared_buffers::BufferWriter;
-use super::stored_body::read_stored_batch;
+use super::stored_body::StoredReader;
 use super::{Api, ApiError, Interest};
 use crate::engine_handle::RelayNode;
 
@@ -40,6 +40,7 @@ pub(super) struct WitnessReader {
     deadline: Instant,
     next_index: u32,
     batch: VecDeque<VerifiedChunk>,
+    stored: StoredReader,
     slot: Arc<ResponseSlot>,
 }
 
@@ -65,7 +66,17 @@ impl WitnessReader {
     ) -> Self {
         let (block, batch) = (BlockId::from(&commitment), VecDeque::new());
         slot.mark_idle(IdleCause::Client);
-        Self { api, block, commitment, is_streamed, deadline, next_index: 0, batch, slot }
+        Self {
+            api,
+            block,
+            commitment,
+            is_streamed,
+            deadline,
+            next_index: 0,
+            batch,
+            stored: StoredReader::default(),
+            slot,
+        }
     }
 
     /// Returns the bytes of the witness. An error in the stream aborts the response.
@@ -108,7 +119,7 @@ impl WitnessReader {
         Ok(())
     }
 
-    async fn read_bytes(&mut self) -> Result<Option<Bytes>, ApiError> {
+    pub(super) async fn read_bytes(&mut self) -> Result<Option<Bytes>, ApiError> {
         let chunk_count = self.commitment.get_chunk_count();
         self.fill_batch(CHUNKS_PER_BATCH).await?;
         let Some(chunk) = self.batch.pop_front() else { return Ok(None) };
@@ -122,7 +133,7 @@ impl WitnessReader {
 
     /// Returns the chunks from `next_index` on, or none if the call must be repeated.
     async fn fetch_batch(
-        &self,
+        &mut self,
         count_max: u32,
         first_call_at: Instant,
     ) -> Result<Vec<VerifiedChunk>, ApiError> {
@@ -171,6 +182,6 @@ impl WitnessReader {
             return Ok(chunks);
         }
         let deadline = self.deadline.max(first_call_at + CHUNK_WAIT_MIN);
-        read_stored_batch(api, commitment, next_index, deadline).await
+        self.stored.read_batch(api, commitment, next_index, deadline).await
     }
 }

@@ -3,6 +3,7 @@
 mod chain;
 mod connection;
 mod evidence;
+mod history;
 mod init;
 mod init_group;
 mod key;
@@ -56,6 +57,10 @@ enum Command {
     Publish(transfer::PublishArguments),
     /// Read a block's verified witness
     Get(transfer::GetArguments),
+    /// Read the witnesses of a range of heights into a directory. Run it again to resume
+    Sync(history::SyncArguments),
+    /// Store witnesses from a backup, if they match their signed commitments
+    Import(history::ImportArguments),
     /// Show the relay's state and its warnings
     Status(ConnectionArguments),
     /// End catch-up without waiting for more peers. After a lost or restored disk, the relay may
@@ -131,6 +136,8 @@ fn run_command(command: Command) -> Result<()> {
         Command::Signer(command) => signer::run_signer_command(command),
         Command::Publish(arguments) => block_on(transfer::publish_witness(arguments)),
         Command::Get(arguments) => block_on(transfer::get_witness(arguments)),
+        Command::Sync(arguments) => block_on(history::sync_witnesses(arguments)),
+        Command::Import(arguments) => block_on(history::import_witnesses(arguments)),
         Command::Status(arguments) => block_on(status::show_status(arguments)),
         Command::ForceReady(arguments) => block_on(status::force_readiness(arguments)),
         Command::Peers(arguments) => block_on(status::show_peers(arguments)),

@@ -124,7 +124,10 @@ fn check_config(config: &Config, is_strict: bool) -> Result<()> {
     rows.extend(
         roster.map(|it| ("roster", format!("version {}, {} nodes", it.version, it.nodes.len()))),
     );
+    let report = config.describe_retention(&identity, roster)?;
+    rows.extend([("retention", report.retention), ("disk space", report.disk_space)]);
     let mut warnings = list_config_warnings(config, &files, roster)?;
+    warnings.extend(report.warning);
     warnings.extend(config.get_key_config().list_missing_records()?);
     let has_warnings = !warnings.is_empty();
     rows.extend(warnings.into_iter().map(|warning| ("warning", warning)));

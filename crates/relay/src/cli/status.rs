@@ -69,11 +69,18 @@ fn format_status(status: &Status) -> String {
         ("chain height", format_optional(status.tip_height)),
         ("header height", format_optional(status.header_height)),
         ("finalized height", format_optional(status.finalized_height)),
+        ("oldest witness", format_optional(status.history.oldest_height)),
         ("schedule ends at", format_optional(status.schedule_last_height)),
         ("roster version", format_optional(status.roster_version)),
         ("roster hash", format_optional(status.roster_hash)),
         ("active roster", format_optional(status.active_roster_version)),
     ]);
+    if status.history.archive {
+        rows.push((
+            "archive",
+            format!("{} witnesses missing", status.history.missing_witness_count),
+        ));
+    }
     rows.extend(status.warnings.iter().map(|warning| ("warning", warning.clone())));
     format_table(&[], rows.into_iter().map(|(name, value)| [name.to_owned(), value]))
 }

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::{Bytes, BytesMut};
+use futures_util::Stream;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use witness_client::WitnessStream;
 use witness_client::types::{CommitmentBody, Hash, PublicKey};
@@ -65,11 +66,7 @@ pub async fn publish_witness(arguments: PublishArguments) -> Result<()> {
     let client = epoch.map(|epoch| client.with_epoch(epoch)).unwrap_or(client);
     let (witness_len, reader) =
         open_witness(&file).with_context(|| format!("cannot read {}", file.display()))?;
-    let mut reader = create_progress_bar(witness_len).wrap_read(reader);
-    // This command has nothing else to do, so a blocking read is harmless, and saves a copy.
-    let mut used_pieces = VecDeque::new();
-    let pieces = std::iter::from_fn(move || read_piece(&mut reader, &mut used_pieces).transpose());
-    let body = futures_util::stream::iter(pieces);
+    let body = stream_pieces(create_progress_bar(witness_len).wrap_read(reader));
     let commitment = client.publish_witness_stream(height, block_hash, witness_len, body).await?;
     connection.print_result(&commitment, format_commitment)
 }
@@ -113,7 +110,7 @@ pub async fn get_witness(arguments: GetArguments) -> Result<()> {
 }
 
 /// Returns the length and the bytes. A pipe is read in full first, because it has no length.
-fn open_witness(path: &Path) -> io::Result<(u64, Box<dyn Read + Send>)> {
+pub(super) fn open_witness(path: &Path) -> io::Result<(u64, Box<dyn Read + Send>)> {
     let mut file = match path == Path::new("-") {
         true => File::from(io::stdin().as_fd().try_clone_to_owned()?),
         false => File::open(path)?,
@@ -143,6 +140,13 @@ impl Read for UnchangedFile {
             false => Err(io::Error::other("the file changed during the upload")),
         }
     }
+}
+
+/// A command has nothing else to do, so a blocking read is harmless, and saves a copy.
+pub(super) fn stream_pieces(mut reader: impl Read) -> impl Stream<Item = io::Result<Bytes>> {
+    let mut used_pieces = VecDeque::new();
+    let pieces = std::iter::from_fn(move || read_piece(&mut reader, &mut used_pieces).transpose());
+    futures_util::stream::iter(pieces)
 }
 
 /// Returns `None` at the end of the file. It reuses the oldest of `pieces` once that is sent, because

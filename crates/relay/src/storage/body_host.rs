@@ -22,6 +22,10 @@ impl BodyHost for RelayBodyHost {
         self.engine.query_node(|node| node.get_chain_view().finalized_height)
     }
 
+    fn is_archive(&self) -> bool {
+        self.engine.query_node(|node| node.is_archive())
+    }
+
     fn is_own_unfinalized(&self, commitment: &Commitment) -> bool {
         self.engine.query_node(|node| {
             node.get_config().producers.contains(&commitment.producer)

@@ -10,6 +10,7 @@ mod migration;
 mod record_queue;
 mod record_store;
 mod recovery;
+mod retention;
 mod signing;
 mod startup;
 mod store_space;

@@ -6,7 +6,7 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
 use tracing::warn;
-use witness_body_store::{BodyCache, CacheLimits, count_bodies};
+use witness_body_store::{BodyCache, CacheLimits, measure_bodies};
 use witness_protocol::{Roster, StoredState};
 
 use super::database::check_space;
@@ -34,7 +34,7 @@ impl Storage {
         let start_marker = config.get_start_marker();
         let body_directory = config.get_body_directory();
         let has_existed = start_marker.exists()
-            || count_bodies(&body_directory).is_ok_and(|body_count| body_count > 0);
+            || measure_bodies(&body_directory).is_ok_and(|(body_count, _)| body_count > 0);
         let (mut record_store, mut stored) =
             config.write_with_eviction(&[&config.data_directory], || {
                 RecordStore::open(
@@ -48,8 +48,9 @@ impl Storage {
         write_chain_marker(&config.data_directory, &config.chain_id)?;
         let signing_records =
             config.write_with_eviction(&record_paths, || key_config.open_records())?;
-        let StorageConfig { disk_cache_mib, unfinalized_limit_mib, .. } = config.storage;
-        let limits = CacheLimits { disk_cache_mib, unfinalized_limit_mib };
+        let StorageConfig { disk_cache_mib, retention_blocks, unfinalized_limit_mib, .. } =
+            config.storage;
+        let limits = CacheLimits { disk_cache_mib, retention_blocks, unfinalized_limit_mib };
         let mut body_cache = BodyCache::open(&body_directory, limits)
             .with_context(|| format!("cannot open {}", body_directory.display()))?;
         let records = RecordQueue::new(
@@ -100,7 +101,7 @@ impl Config {
         let stored = RecordStore::check(&self.data_directory).context("data_directory")?;
         let body_directory = self.get_body_directory();
         check_writable_directory(&body_directory).context("data_directory")?;
-        count_bodies(&body_directory)
+        measure_bodies(&body_directory)
             .with_context(|| format!("cannot open {}", body_directory.display()))?;
         files.check_roster(&stored.rosters)?;
         check_copy(&self.data_directory.join(FILE_NAME)).context("data_directory")?;

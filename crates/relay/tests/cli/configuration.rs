@@ -62,7 +62,10 @@ fn template_documents_every_key_and_the_true_defaults() {
     let count_keys = |text: &str| text.lines().filter(|line| line.contains(" = ")).count();
     assert_eq!(count_keys(&written), count_keys(template));
 
-    let defaults = Config::new(config.chain_id);
+    let mut defaults = Config::new(config.chain_id);
+    // Both are unset by default. One shows an example, and the other the cap that then applies.
+    defaults.storage.retention_blocks.get_or_insert(64_000);
+    defaults.storage.disk_cache_mib.get_or_insert(witness_body_store::DEFAULT_DISK_CACHE_MIB);
     assert_eq!(
         (config.api, config.storage, config.log),
         (defaults.api, defaults.storage, defaults.log)

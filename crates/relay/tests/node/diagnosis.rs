@@ -193,7 +193,8 @@ async fn refuses_the_data_directory_of_another_chain() {
 #[tokio::test]
 async fn download_histogram_counts_a_witness_once_although_it_is_fetched_again() {
     let mut network = Network::create_line(2);
-    (network[1].config.storage.memory_cache_mib, network[1].config.storage.disk_cache_mib) = (1, 0);
+    (network[1].config.storage.memory_cache_mib, network[1].config.storage.disk_cache_mib) =
+        (1, Some(0));
     network.start_all().await;
     let blocks = [1, 2, 3].map(|height| Block::generate(height, 1 << 20));
     for block in &blocks {

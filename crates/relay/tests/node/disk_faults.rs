@@ -111,7 +111,7 @@ async fn applies_a_lowered_disk_cache_limit_at_the_start() {
     for (index, limit_mib, expected_count) in [(1, 1, 1), (1, 0, 0), (0, 1, 3), (0, 0, 3)] {
         let node = &mut network[index];
         node.stop().await;
-        node.config.storage.disk_cache_mib = limit_mib;
+        node.config.storage.disk_cache_mib = Some(limit_mib);
         node.start().await;
         let file_count = list_files(&node.get_data_directory().join("bodies")).len();
         assert_eq!(file_count, expected_count, "node {index}, disk_cache_mib {limit_mib}");

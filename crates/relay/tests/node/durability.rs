@@ -171,7 +171,7 @@ async fn serves_an_own_witness_again_after_a_temporary_read_error() {
 #[tokio::test]
 async fn replaces_a_damaged_own_witness_with_an_own_copy_from_a_peer() {
     let mut network = Network::create_line(2);
-    network[0].config.storage.disk_cache_mib = 0;
+    network[0].config.storage.disk_cache_mib = Some(0);
     network.start_all().await;
     let block = Block::generate(1, WITNESS_LEN);
     network[0].publish_witness(&block).await.unwrap();

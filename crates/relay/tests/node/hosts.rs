@@ -79,7 +79,7 @@ async fn sighup_reloads_roster_token_and_log_filter_and_names_other_changes() {
     let node = &mut network[0];
     write_roster(node, 2, "eu");
     fs::write(node.directory.join("api.token"), "new-token").unwrap();
-    (node.config.log.filter, node.config.storage.disk_cache_mib) = ("trace".to_owned(), 1);
+    (node.config.log.filter, node.config.storage.disk_cache_mib) = ("trace".to_owned(), Some(1));
     fs::write(node.directory.join("relay.toml"), toml::to_string(&node.config).unwrap()).unwrap();
     node.send_signal(Signal::HUP);
     node.wait_for_log("reloaded the configuration").await;

@@ -14,6 +14,7 @@ mod durability;
 mod floods;
 mod followers;
 mod headers;
+mod history;
 mod hosts;
 mod memory;
 mod migration;

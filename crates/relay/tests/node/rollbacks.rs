@@ -41,7 +41,7 @@ async fn start_with_trusting_sentry() -> Network {
 async fn witnesses_of_a_stalled_branch_stay_and_leave_room_for_the_new_one() {
     let node = &mut Network::create(1).nodes.remove(0);
     node.config.storage.unfinalized_limit_mib = 1;
-    node.config.storage.disk_cache_mib = 1;
+    node.config.storage.disk_cache_mib = Some(1);
     node.start_ready().await;
     let generate_block =
         |height, branch| Block { hash: Hash([branch; 32]), ..Block::generate(height, 400 << 10) };
@@ -71,7 +71,7 @@ async fn witnesses_of_a_stalled_branch_stay_and_leave_room_for_the_new_one() {
 #[tokio::test]
 async fn running_relay_keeps_own_witnesses_below_its_former_finality() {
     let node = &mut Network::create(1).nodes.remove(0);
-    node.config.storage.disk_cache_mib = 1;
+    node.config.storage.disk_cache_mib = Some(1);
     node.start_ready().await;
     let blocks = [1, 2, 3, 4].map(|height| Block::generate(height, 600 << 10));
     node.publish_witness(&blocks[0]).await.unwrap();

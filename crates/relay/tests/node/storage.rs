@@ -139,7 +139,7 @@ async fn names_stalled_finality_when_own_witnesses_fill_the_disk_cache() {
     let other_key = SecretKey::from_bytes([0xbb; 32]);
     write_key_file(&network[1].directory.join("producer.key"), &other_key).unwrap();
     network[1].config.producer_key_files.push("producer.key".into());
-    network[0].config.storage.disk_cache_mib = 2;
+    network[0].config.storage.disk_cache_mib = Some(2);
     network.start_all().await;
     let turn = Turn { first_height: 3, last_height: 3, producer: other_key.get_public_key() };
     for node in &network.nodes {
@@ -278,8 +278,8 @@ async fn second_process_refuses_the_data_directory() {
 #[tokio::test]
 async fn caps_both_caches_and_fetches_an_evicted_witness_on_demand() {
     let mut network = Network::create_line(2);
-    network[0].config.storage.disk_cache_mib = 0;
-    network[1].config.storage.disk_cache_mib = 3;
+    network[0].config.storage.disk_cache_mib = Some(0);
+    network[1].config.storage.disk_cache_mib = Some(3);
     network.nodes.iter_mut().for_each(|node| node.config.storage.memory_cache_mib = 2);
     network.start_all().await;
     let blocks: Vec<_> = (1..=6).map(|height| Block::generate(height, 1 << 20)).collect();

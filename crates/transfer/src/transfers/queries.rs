@@ -33,7 +33,7 @@ impl<S: ChunkScheme> Transfers<S> {
     }
 
     pub fn list_stored(&self) -> Vec<CommitmentId> {
-        self.table.bodies.list_stored().copied().collect()
+        self.table.bodies.get_stored().iter().copied().collect()
     }
 
     /// Returns up to `count_max` consecutive chunks from memory, also during the download.

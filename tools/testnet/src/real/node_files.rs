@@ -116,7 +116,11 @@ impl ConfigInputs<'_> {
             config_file,
             data_directory: directory.join(&config.data_directory),
             api_token: read_or_create_token_file(&directory.join(&config.api.token_file))?,
-            cache_mib: config.storage.memory_cache_mib.max(config.storage.disk_cache_mib).into(),
+            cache_mib: config
+                .storage
+                .memory_cache_mib
+                .max(config.storage.disk_cache_mib.unwrap_or(0))
+                .into(),
         })
     }
 
@@ -187,7 +191,8 @@ impl ConfigInputs<'_> {
             (HOST_DISK_CACHE_MIB / local_count).min(DISK_CACHE_MIB_MAX).max(own_mib);
         storage.memory_cache_mib =
             settings.memory_cache_mib.unwrap_or(memory_cache_mib).try_into()?;
-        storage.disk_cache_mib = settings.disk_cache_mib.unwrap_or(disk_cache_mib).try_into()?;
+        storage.disk_cache_mib =
+            Some(settings.disk_cache_mib.unwrap_or(disk_cache_mib).try_into()?);
         Ok(())
     }
 }

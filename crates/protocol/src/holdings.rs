@@ -1,0 +1,148 @@
+//! Which peers hold the witnesses of a range, and how many requests each of them has room for.
+//!
+//! A query for each witness would go to every neighbor, and at 1,000 a second exhaust their budgets for
+//! control frames. One page of holdings replaces the queries for 4,096 heights.
+
+use std::collections::BTreeMap;
+
+use witness_primitives::{
+    KIB, MILLISECOND_US, PeerKey, PeerMap, SECOND_US, Timestamp, TokenBucket,
+};
+use witness_wire::{ChunkSet, HOLDINGS_PAGE_HEIGHT_COUNT, HoldingsReply, HoldingsRequest};
+
+/// A page is requested again at its first use after this time.
+const REFRESH_US: u64 = 5 * SECOND_US;
+/// After this time, a witness without a known holder no longer waits for a peer's page.
+const REPLY_TIMEOUT_US: u64 = 500 * MILLISECOND_US;
+/// The pages of one peer. Beyond it, the one with the oldest request is dropped.
+const PAGES_MAX: usize = 16;
+/// A peer's chunk pays for one part in this many of its length, as in that peer's provisional budget.
+const REFUND_DIVISOR: u64 = 64;
+
+#[derive(Debug, Default)]
+struct Page {
+    requested_at: Timestamp,
+    is_awaited: bool,
+    /// `None` until the first reply.
+    offsets: Option<ChunkSet>,
+}
+
+#[derive(Debug, Default)]
+struct Peer {
+    pages: BTreeMap<u64, Page>,
+    oldest_height: Option<u64>,
+    /// This node's requests for pages. The peer answers twice as many.
+    page_requests: TokenBucket<16, 4>,
+    page_replies: TokenBucket<32, 8>,
+    /// This node's requests for chunks that the replies have not paid for. The peer's provisional and
+    /// control budgets have 640 KiB and 24 KiB/s, and the rest is for its other frames.
+    unpaid_bytes: TokenBucket<{ 384 * KIB }, { 16 * KIB }>,
+}
+
+/// The result of [`Holdings::find_holders`].
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Holders {
+    /// At least one holder, and each can take a request.
+    Known(Vec<PeerKey>),
+    /// A page is awaited, or the holders can take no request yet.
+    Pending,
+    Unknown,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Holdings {
+    /// The connections that have the extension.
+    peers: PeerMap<Peer>,
+    requests: Vec<(PeerKey, HoldingsRequest)>,
+}
+
+impl Holdings {
+    pub fn add_peer(&mut self, peer: PeerKey) {
+        if !self.peers.contains_key(peer) {
+            self.peers.insert(peer, Peer::default());
+        }
+    }
+
+    pub fn remove_peer(&mut self, peer: PeerKey) {
+        self.peers.remove(peer);
+    }
+
+    /// Looks among the peers that pass `is_source`. Call [`Self::take_requests`] next.
+    pub fn find_holders(
+        &mut self,
+        now: Timestamp,
+        height: u64,
+        is_source: impl Fn(PeerKey) -> bool,
+    ) -> Holders {
+        let page_len = u64::from(HOLDINGS_PAGE_HEIGHT_COUNT);
+        let (page_index, offset) = (height / page_len, (height % page_len) as u32);
+        let (mut holders, mut is_pending) = (Vec::new(), false);
+        for (key, peer) in self.peers.iter_mut().filter(|(key, _)| is_source(*key)) {
+            let is_due = |page: &Page| now >= page.requested_at + REFRESH_US;
+            if peer.pages.get(&page_index).is_none_or(is_due)
+                && peer.page_requests.try_charge(now, 1)
+            {
+                let page = peer.pages.entry(page_index).or_default();
+                (page.requested_at, page.is_awaited) = (now, true);
+                self.requests.push((key, HoldingsRequest { page_index }));
+                if peer.pages.len() > PAGES_MAX {
+                    let oldest = peer.pages.iter().min_by_key(|(_, page)| page.requested_at);
+                    let oldest_index = oldest.map(|(index, _)| *index);
+                    peer.pages.retain(|index, _| Some(*index) != oldest_index);
+                }
+            }
+            let Some(page) = peer.pages.get(&page_index) else { continue };
+            match page.offsets.as_ref().is_some_and(|offsets| offsets.contains(offset)) {
+                true if peer.unpaid_bytes.get_debt_end() <= now => holders.push(key),
+                true => is_pending = true,
+                false => {
+                    is_pending |= page.is_awaited && now < page.requested_at + REPLY_TIMEOUT_US
+                }
+            }
+        }
+        match holders.is_empty() {
+            false => Holders::Known(holders),
+            true if is_pending => Holders::Pending,
+            true => Holders::Unknown,
+        }
+    }
+
+    pub fn take_requests(&mut self) -> Vec<(PeerKey, HoldingsRequest)> {
+        std::mem::take(&mut self.requests)
+    }
+
+    /// Returns true if a request of `peer` is to be answered.
+    pub fn try_charge_reply(&mut self, now: Timestamp, peer: PeerKey) -> bool {
+        self.peers.get_mut(peer).is_some_and(|it| it.page_replies.try_charge(now, 1))
+    }
+
+    /// Returns false if `reply` was not awaited.
+    pub fn add_reply(&mut self, peer: PeerKey, reply: &HoldingsReply) -> bool {
+        let Some(peer) = self.peers.get_mut(peer) else { return false };
+        let Some(page) = peer.pages.get_mut(&reply.page_index).filter(|it| it.is_awaited) else {
+            return false;
+        };
+        let mut offsets = ChunkSet::default();
+        for (word_index, word) in reply.offsets.list_words(HOLDINGS_PAGE_HEIGHT_COUNT) {
+            offsets.insert_word(word_index, word);
+        }
+        (page.is_awaited, page.offsets) = (false, Some(offsets));
+        peer.oldest_height = reply.oldest_height;
+        true
+    }
+
+    /// Counts a request of `frame_len` bytes for a witness that is not live.
+    pub fn charge_request(&mut self, now: Timestamp, peer: PeerKey, frame_len: u64) {
+        self.peers.get_mut(peer).into_iter().for_each(|it| it.unpaid_bytes.charge(now, frame_len));
+    }
+
+    pub fn refund_chunk(&mut self, peer: PeerKey, chunk_len: u64) {
+        let refund_bytes = chunk_len / REFUND_DIVISOR;
+        self.peers.get_mut(peer).into_iter().for_each(|it| it.unpaid_bytes.refund(refund_bytes));
+    }
+
+    /// Returns the lowest height that any peer has claimed to hold.
+    pub fn find_oldest_height(&self) -> Option<u64> {
+        self.peers.values().filter_map(|peer| peer.oldest_height).min()
+    }
+}

@@ -1,0 +1,105 @@
+//! `PUT /v1/history/{block}`: stores a witness from a backup, if it matches the signed commitment.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::HttpBody;
+use axum::extract::State;
+use tokio::time::Instant;
+use witness_client::types::CommitmentBody;
+use witness_commitment::{Announcement, Commitment, Signature, VerifiedAnnouncement};
+use witness_protocol::{BlockId, WitnessState};
+
+use super::extract::{Path, Query, WaitQuery};
+use super::half_close::cancel_on_eof;
+use super::upload::{WitnessBody, check_witness_len, receive_witness};
+use super::{Api, ApiError, ApiState, Cause, describe_commitment, run_blocking};
+
+/// A lookup among the peers takes up to two rounds of a second.
+const DEFAULT_TIMEOUT_MS: u64 = 5000;
+const LOOKUP_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct ImportQuery {
+    timeout_ms: Option<u64>,
+    /// The producer's, for a commitment that no node may have any more.
+    signature: Option<Signature>,
+}
+
+pub(super) async fn import_witness(
+    State(api): ApiState,
+    Path(block): Path<BlockId>,
+    Query(query): Query<ImportQuery>,
+    WitnessBody(body): WitnessBody,
+) -> Result<Json<CommitmentBody>, ApiError> {
+    let wait = WaitQuery { timeout_ms: query.timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS) };
+    let BlockId { height, block_hash } = block;
+    api.wait_until_ready(block, wait.compute_deadline()).await?;
+    let (producer, len_max, expired_height, chain_id) = api.relay.engine.query_node(|node| {
+        let (producer, chain_id) =
+            (node.get_schedule().get_producer(height), node.get_config().chain_id.clone());
+        (producer, node.get_import_len_max(block), node.find_expired_height(), chain_id)
+    });
+    let producer = producer
+        .ok_or_else(|| ApiError::commitment_not_available(WitnessState::AwaitingSchedule, None))?;
+    if let Some(expired_height) = expired_height.filter(|it| height <= *it) {
+        let message = format!(
+            "storage.retention_blocks removes the witnesses up to height {expired_height}, and this \
+             one has height {height}: raise it, or import at an archive"
+        );
+        return Err(ApiError::new(Cause::BeyondRetention, message));
+    }
+    if let Some(witness_len) = body.size_hint().exact() {
+        check_witness_len(witness_len, len_max)?;
+    }
+    let upload = receive_witness(body, len_max, &api.upload_budget).await?;
+    let (witness_len, witness_root) = (upload.witness_len, upload.witness_root);
+    let commitment = Commitment { height, block_hash, witness_len, witness_root, producer };
+    let describe_conflict = |expected: String| {
+        let message = format!(
+            "the import has {witness_len} bytes with witness_root {witness_root}, and {expected}"
+        );
+        ApiError::new(Cause::WitnessConflict, message)
+    };
+    let supplied = query.signature.map(|signature| Announcement { commitment, signature });
+    let supplied = supplied.map(|it| it.verify(&chain_id)).transpose().map_err(|_| {
+        describe_conflict(format!("the signature is not that of producer {producer} for them"))
+    })?;
+    let accepted = wait_for_commitment(&api, block, supplied, wait.compute_deadline()).await?;
+    if accepted.commitment != commitment {
+        let Commitment { witness_len, witness_root, .. } = accepted.commitment;
+        return Err(describe_conflict(format!(
+            "the accepted commitment has {witness_len} bytes with witness_root {witness_root}"
+        )));
+    }
+    let relay = api.relay.clone();
+    let write = run_blocking(move || {
+        let result = relay.body_queue.import_body(&commitment, &upload.chunks);
+        // This releases the upload's part of the memory budget.
+        drop(upload);
+        result
+    });
+    api.watch_write(write).await.map_err(ApiError::storage_failed)?;
+    tracing::info!(height, %block_hash, witness_len, "witness imported");
+    let mut body = api.relay.engine.query_node(|node| describe_commitment(node, &accepted));
+    body.state = api.relay.engine.query_node(|node| node.get_prefetch_state(block));
+    Ok(Json(body))
+}
+
+async fn wait_for_commitment(
+    api: &Api,
+    block: BlockId,
+    supplied: Option<VerifiedAnnouncement>,
+    deadline: Instant,
+) -> Result<VerifiedAnnouncement, ApiError> {
+    loop {
+        match api.relay.engine.update_node(|node, now| node.prepare_import(now, block, supplied)) {
+            Ok(accepted) => return Ok(accepted),
+            Err(state) if state.is_terminal() || Instant::now() >= deadline => {
+                return Err(ApiError::commitment_not_available(state, None));
+            }
+            Err(_) => cancel_on_eof(tokio::time::sleep(LOOKUP_POLL_INTERVAL)).await,
+        }
+    }
+}

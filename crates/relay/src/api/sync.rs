@@ -1,0 +1,259 @@
+//! `POST /v1/sync`: the witnesses of a range of heights, in order, in one response.
+//!
+//! The core prefetches ahead of the reader. Each witness is whole before its first byte is sent, so a
+//! missing one ends the response with an error line, and not with a cut.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use futures_util::stream::try_unfold;
+use serde::Serialize;
+use serde_json::value::RawValue;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::Instant;
+use witness_client::history::{
+    DEFAULT_SYNC_TIMEOUT, SYNC_CONTENT_TYPE, SYNC_HEIGHTS_MAX, SyncRequest,
+};
+use witness_commitment::Commitment;
+use witness_protocol::{BlockId, PREFETCH_BLOCKS_MAX, PostedHeader, WitnessState};
+
+use super::extract::{JsonBody, Query, WaitQuery, parse_json};
+use super::read::acquire_response_slot;
+use super::server::ConnectionCloser;
+use super::witness_body::WitnessReader;
+use super::{Api, ApiError, ApiState, Cause, describe_commitment, run_blocking};
+use crate::engine_handle::RelayNode;
+use crate::waiters::Interest;
+
+/// Each call may prefetch half of the memory cache, so more would evict each other's witnesses.
+pub(super) const SYNC_CALLS_MAX: usize = 4;
+/// How often a waiting call lets the core open further downloads.
+const PREFETCH_INTERVAL: Duration = Duration::from_millis(20);
+/// While witnesses are ready, it does so after this many of them, or after a large one.
+const WITNESSES_PER_PREFETCH: u64 = 8;
+const BYTES_PER_PREFETCH: u64 = 1 << 20;
+
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct SyncQuery {
+    timeout_ms: Option<u64>,
+    epoch: Option<u64>,
+}
+
+pub(super) async fn post_sync(
+    State(api): ApiState,
+    Extension(closer): Extension<ConnectionCloser>,
+    Query(query): Query<SyncQuery>,
+    JsonBody(json): JsonBody<Box<RawValue>>,
+) -> Result<Response, ApiError> {
+    let request: SyncRequest = run_blocking(move || parse_json(json.get().as_bytes())).await?;
+    let headers = index_headers(&request)?;
+    let permit = api.sync_slots.clone().try_acquire_owned().map_err(|_| {
+        ApiError::new(Cause::TooManyReads, format!("{SYNC_CALLS_MAX} other ranges are being read"))
+    })?;
+    let epoch = query.epoch.unwrap_or(api.relay.engine.query_node(|it| it.get_chain_view().epoch));
+    if api.add_headers(epoch, &request.headers).await? {
+        api.sync_records().await?;
+    }
+    let mut reader = RangeReader {
+        api,
+        closer,
+        epoch,
+        timeout_ms: query.timeout_ms.unwrap_or(DEFAULT_SYNC_TIMEOUT.as_millis() as u64),
+        heights: request.first_height..=request.last_height,
+        headers,
+        witness: None,
+        unprefetched_bytes: BYTES_PER_PREFETCH,
+        _permit: permit,
+    };
+    let first_line = reader.start_witness().await?;
+    let body = try_unfold((reader, first_line), async |(mut reader, line)| {
+        let bytes = if line.is_some() { line } else { reader.read_bytes().await? };
+        Ok::<_, ApiError>(bytes.map(|bytes| (bytes, (reader, None))))
+    });
+    Ok(([(CONTENT_TYPE, SYNC_CONTENT_TYPE)], Body::from_stream(body)).into_response())
+}
+
+/// Validates `request`, and returns its headers by height.
+fn index_headers(request: &SyncRequest) -> Result<BTreeMap<u64, PostedHeader>, ApiError> {
+    let SyncRequest { first_height, last_height, ref headers } = *request;
+    if last_height.checked_sub(first_height).is_none_or(|span| span >= SYNC_HEIGHTS_MAX) {
+        return Err(ApiError::invalid_request(format!(
+            "first_height is {first_height} and last_height is {last_height}: expected 1 to \
+             {SYNC_HEIGHTS_MAX} ascending heights"
+        )));
+    }
+    let mut indexed = BTreeMap::new();
+    for header in headers {
+        let height = header.height;
+        if !(first_height..=last_height).contains(&height)
+            || indexed.insert(height, *header).is_some()
+        {
+            return Err(ApiError::invalid_request(format!(
+                "headers has an excess item at height {height}: expected at most one for each \
+                 height from {first_height} to {last_height}"
+            )));
+        }
+    }
+    Ok(indexed)
+}
+
+fn format_line(value: &impl Serialize) -> Bytes {
+    let mut line = serde_json::to_vec(value).expect("API types serialize to JSON");
+    line.push(b'\n');
+    line.into()
+}
+
+struct RangeReader {
+    api: Arc<Api>,
+    closer: ConnectionCloser,
+    epoch: u64,
+    timeout_ms: u64,
+    /// Those whose witnesses have not begun.
+    heights: std::ops::RangeInclusive<u64>,
+    headers: BTreeMap<u64, PostedHeader>,
+    /// The witness that is being sent.
+    witness: Option<(BlockId, WitnessReader)>,
+    /// What has been sent since the latest prefetch.
+    unprefetched_bytes: u64,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl RangeReader {
+    /// Returns the next bytes of the response, or `None` at its end. An error aborts it.
+    async fn read_bytes(&mut self) -> Result<Option<Bytes>, ApiError> {
+        if let Some((block, witness)) = &mut self.witness {
+            if let Some(bytes) = witness.read_bytes().await? {
+                return Ok(Some(bytes));
+            }
+            self.api.relay.engine.update_node(|node, now| node.release_witness(now, *block));
+            self.witness = None;
+            // No full socket need ever make this response yield to other calls.
+            tokio::task::coop::consume_budget().await;
+        }
+        Ok(self.start_witness().await.unwrap_or_else(|error| {
+            self.heights.by_ref().for_each(drop);
+            Some(format_line(&error.into_sync_failure()))
+        }))
+    }
+
+    /// Waits for the next witness, and returns its line, or `None` after the last one.
+    async fn start_witness(&mut self) -> Result<Option<Bytes>, ApiError> {
+        let Some(height) = self.heights.next() else { return Ok(None) };
+        let deadline = WaitQuery { timeout_ms: self.timeout_ms }.compute_deadline();
+        // A sync that is faster than the disk would lose the writes of this relay's share.
+        while self.api.relay.body_queue.has_write_backlog() && Instant::now() < deadline {
+            tokio::time::sleep(PREFETCH_INTERVAL / 4).await;
+        }
+        let (commitment, line) = self.wait_for_witness(height, deadline).await?;
+        self.unprefetched_bytes +=
+            commitment.witness_len.max(BYTES_PER_PREFETCH / WITNESSES_PER_PREFETCH);
+        let block = BlockId::from(&commitment);
+        let slot = acquire_response_slot(&self.api, block, self.closer.clone(), deadline).await?;
+        // A damaged file is fetched again, which gets a timeout of its own.
+        let deadline = WaitQuery { timeout_ms: self.timeout_ms }.compute_deadline();
+        let witness = WitnessReader::new(self.api.clone(), commitment, false, deadline, slot);
+        self.witness = Some((block, witness));
+        Ok(Some(line))
+    }
+
+    async fn wait_for_witness(
+        &mut self,
+        height: u64,
+        deadline: Instant,
+    ) -> Result<(Commitment, Bytes), ApiError> {
+        let api = self.api.clone();
+        loop {
+            let block = api.relay.engine.query_node(|node| {
+                node.get_chain_view().check_epoch(self.epoch)?;
+                self.find_block(node, height)
+            })?;
+            let recheck_at = deadline.min(Instant::now() + PREFETCH_INTERVAL);
+            let state = match block {
+                None => {
+                    super::half_close::cancel_on_eof(tokio::time::sleep_until(recheck_at)).await;
+                    WitnessState::AwaitingHeader
+                }
+                Some(block) => {
+                    api.wait_until_ready(block, deadline).await?;
+                    match self.poll_witness(block, recheck_at).await {
+                        Ok(found) => return Ok(found),
+                        Err(state) => state,
+                    }
+                }
+            };
+            let find_conflict = |node: &RelayNode| node.find_root_conflict(block?);
+            if let Some(conflict) = api.relay.engine.query_node(find_conflict) {
+                let message = format!("height {height}: {conflict}");
+                return Err(ApiError::new(Cause::WitnessConflict, message));
+            }
+            if state.is_terminal() || Instant::now() >= deadline {
+                let oldest_height = api.relay.engine.query_node(|it| it.find_peer_oldest_height());
+                return Err(ApiError::range_not_available(height, state, oldest_height));
+            }
+        }
+    }
+
+    /// Prefetches if that is due, and waits for `block` until `recheck_at`.
+    async fn poll_witness(
+        &mut self,
+        block: BlockId,
+        recheck_at: Instant,
+    ) -> Result<(Commitment, Bytes), WitnessState> {
+        let api = self.api.clone();
+        let is_missing =
+            api.relay.engine.query_node(|node| node.get_state(block)) != WitnessState::Available;
+        if is_missing || self.unprefetched_bytes >= BYTES_PER_PREFETCH {
+            self.unprefetched_bytes = 0;
+            api.relay.engine.update_node(|node, now| {
+                // Finality removes a header together with its commitment.
+                let header = self.headers.get(&block.height);
+                if node.get_prefetch_state(block) == WitnessState::AwaitingHeader
+                    && node.get_chain_view().epoch == self.epoch
+                {
+                    header.into_iter().for_each(|header| node.add_header(now, *header));
+                }
+                let heights = (block.height..=*self.heights.end()).take(PREFETCH_BLOCKS_MAX);
+                let blocks = heights.map_while(|height| self.find_block(node, height).ok()?);
+                node.prefetch_witnesses(now, &Vec::from_iter(blocks));
+            });
+        }
+        let find_witness = |node: &RelayNode| match node.get_prefetch_state(block) {
+            WitnessState::Available => Ok(()),
+            state => Err(state),
+        };
+        api.wait_for_block(block, Interest::State, recheck_at, find_witness, || ()).await?;
+        api.relay.engine.call_engine(|engine, _| {
+            let node = engine.get_node_mut();
+            let announcement =
+                node.get_commitment(block).ok_or(WitnessState::AwaitingCommitment)?;
+            node.record_read(block);
+            Ok((announcement.commitment, format_line(&describe_commitment(node, &announcement))))
+        })
+    }
+
+    /// Returns the block of the request's header at `height`, or else of the relay's only one.
+    fn find_block(&self, node: &RelayNode, height: u64) -> Result<Option<BlockId>, ApiError> {
+        if let Some(header) = self.headers.get(&height) {
+            return Ok(Some(BlockId { height, block_hash: header.block_hash }));
+        }
+        match node.list_headers_at(height)[..] {
+            [] => Ok(None),
+            [header] => Ok(Some(BlockId { height, block_hash: header.block_hash })),
+            [first, second, ..] => Err(ApiError::new(
+                Cause::AmbiguousBlock,
+                format!(
+                    "height {height} has headers for the blocks {} and {}: select one in `headers`",
+                    first.block_hash, second.block_hash
+                ),
+            )),
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! `sync` and `import`, and the directory of witnesses that one writes and the other reads.
+//!
+//! It has `HEIGHT-BLOCK_HASH.witness` with the bytes, and beside it `.json` with the signed commitment.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::StreamExt;
+use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
+use serde::Serialize;
+use witness_client::Client;
+use witness_client::history::RangeWitness;
+use witness_client::types::{CommitmentBody, Hash, PostedHeader};
+use witness_relay::files::read_text;
+
+use super::connection::ConnectionArguments;
+use super::output::format_bytes;
+use super::transfer::{open_witness, stream_pieces};
+
+const WITNESS_EXTENSION: &str = "witness";
+/// A relay looks up as many commitments in a second.
+const CONCURRENT_IMPORTS_MAX: usize = 16;
+
+#[derive(clap::Args)]
+pub struct SyncArguments {
+    /// The lowest height to read
+    first_height: u64,
+    /// The highest height to read
+    last_height: u64,
+    /// Write each witness and its commitment here. The command skips those that the directory has
+    #[arg(long, short, value_name = "DIRECTORY")]
+    output_directory: PathBuf,
+    /// A JSON list of the blocks' headers, as for POST /v1/headers. Default: the relay's headers
+    #[arg(long, value_name = "FILE")]
+    headers: Option<PathBuf>,
+    /// How long to wait for each witness, and for a relay that restarts
+    #[arg(long, value_name = "MILLISECONDS", default_value_t = 30_000)]
+    timeout_ms: u64,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+#[derive(clap::Args)]
+pub struct ImportArguments {
+    /// Files named HEIGHT-BLOCK_HASH.witness, or directories of them as `sync` writes
+    #[arg(required = true)]
+    paths: Vec<PathBuf>,
+    /// How long to wait for each commitment
+    #[arg(long, value_name = "MILLISECONDS", default_value_t = 5000)]
+    timeout_ms: u64,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+#[derive(Default, Serialize)]
+struct Summary {
+    witness_count: u64,
+    byte_count: u64,
+    /// The witnesses that the output directory had before.
+    skipped_count: u64,
+}
+
+impl Summary {
+    fn add_witness(&mut self, witness_len: u64, progress: &ProgressBar) {
+        self.witness_count += 1;
+        self.byte_count += witness_len;
+        let byte_rate = self.byte_count as f64 / progress.elapsed().as_secs_f64();
+        progress.set_message(HumanBytes(byte_rate as u64).to_string());
+        progress.inc(1);
+    }
+}
+
+/// The bar draws on standard error, and only if that is a terminal.
+fn create_progress_bar(witness_count: u64) -> ProgressBar {
+    let template = "{wide_bar} {pos}/{len} witnesses, {msg}/s, {eta} left";
+    ProgressBar::new(witness_count)
+        .with_style(ProgressStyle::with_template(template).expect("the template is valid"))
+        .with_finish(ProgressFinish::AndClear)
+}
+
+pub async fn sync_witnesses(arguments: SyncArguments) -> Result<()> {
+    let SyncArguments { first_height, last_height, output_directory, .. } = &arguments;
+    ensure!(
+        first_height <= last_height,
+        "FIRST_HEIGHT {first_height} is above LAST_HEIGHT {last_height}"
+    );
+    let headers = arguments.headers.as_deref().map(read_headers).transpose()?.unwrap_or_default();
+    let client = arguments.connection.create_client()?;
+    // Otherwise a wrong address would be retried for the whole timeout.
+    client.check_health().await?;
+    let describe_failure = || format!("cannot write {}", output_directory.display());
+    fs::create_dir_all(output_directory).with_context(describe_failure)?;
+    let mut present_heights = Vec::new();
+    for path in list_witness_files(output_directory)? {
+        if let Some((height, block_hash)) = parse_file_name(&path)
+            && (*first_height..=*last_height).contains(&height)
+            && headers.get(&height).is_none_or(|header| header.block_hash == block_hash)
+            && is_complete(&path)
+        {
+            present_heights.push(height);
+        }
+    }
+    present_heights.sort_unstable();
+    present_heights.dedup();
+    let mut summary = Summary { skipped_count: present_heights.len() as u64, ..Summary::default() };
+    let progress = create_progress_bar((last_height - first_height).saturating_add(1));
+    progress.inc(summary.skipped_count);
+    progress.reset_eta();
+    // Each gap lies between two present heights, or one of them and an end of the range.
+    let starts = present_heights.iter().map(|height| height.checked_add(1));
+    let ends = present_heights.iter().map(|height| height.checked_sub(1));
+    let gaps =
+        [Some(*first_height)].into_iter().chain(starts).zip(ends.chain([Some(*last_height)]));
+    for heights in gaps.filter_map(|(start, end)| Some(start?..=end?)).filter(|it| !it.is_empty()) {
+        let headers = headers.range(heights.clone()).map(|(_, header)| *header).collect();
+        let timeout = Duration::from_millis(arguments.timeout_ms);
+        let mut range = client.sync_witnesses(heights, headers, timeout);
+        while let Some(witness) = range.read_witness().await? {
+            write_witness(output_directory, &witness).with_context(describe_failure)?;
+            summary.add_witness(witness.bytes.len() as u64, &progress);
+        }
+    }
+    rustix::fs::syncfs(File::open(output_directory)?).with_context(describe_failure)?;
+    drop(progress);
+    arguments.connection.print_result(&summary, |it| {
+        let (count, size) = (it.witness_count, format_bytes(it.byte_count));
+        format!("Read {count} witnesses, {size}. The directory already had {}.", it.skipped_count)
+    })
+}
+
+fn read_headers(path: &Path) -> Result<BTreeMap<u64, PostedHeader>> {
+    let headers: Vec<PostedHeader> = serde_json::from_str(&read_text(path)?)
+        .with_context(|| format!("{}: expected a JSON list of headers", path.display()))?;
+    let mut indexed = BTreeMap::new();
+    for header in headers {
+        let is_unique = indexed.insert(header.height, header).is_none_or(|other| other == header);
+        ensure!(is_unique, "{} has two headers at height {}", path.display(), header.height);
+    }
+    Ok(indexed)
+}
+
+/// The witness gets its name last, and only when it is complete.
+fn write_witness(directory: &Path, witness: &RangeWitness) -> Result<()> {
+    let commitment = &witness.commitment.announcement.commitment;
+    let stem = directory.join(format!("{}-{}", commitment.height, commitment.block_hash));
+    fs::write(stem.with_extension("json"), serde_json::to_vec(&witness.commitment)?)?;
+    let partial_path = stem.with_extension("partial");
+    File::create(&partial_path)?.write_all(&witness.bytes)?;
+    Ok(fs::rename(partial_path, stem.with_extension(WITNESS_EXTENSION))?)
+}
+
+fn list_witness_files(directory: &Path) -> Result<Vec<PathBuf>> {
+    let list_paths = || fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect();
+    let paths: std::io::Result<Vec<_>> = list_paths();
+    let mut paths = paths.with_context(|| format!("cannot read {}", directory.display()))?;
+    paths.retain(|path| path.extension().is_some_and(|it| it == WITNESS_EXTENSION));
+    paths.sort_by_cached_key(|path| parse_file_name(path));
+    Ok(paths)
+}
+
+fn parse_file_name(path: &Path) -> Option<(u64, Hash)> {
+    let (height, block_hash) = path.file_stem()?.to_str()?.split_once('-')?;
+    Some((height.parse().ok()?, block_hash.parse().ok()?))
+}
+
+/// Reads the commitment beside the witness at `path`, if there is one.
+fn read_commitment(path: &Path) -> Result<Option<CommitmentBody>> {
+    let path = path.with_extension("json");
+    let read = || serde_json::from_str(&read_text(&path)?).context(path.display().to_string());
+    path.exists().then(read).transpose()
+}
+
+/// A power loss can leave a file that has its name and not its bytes.
+fn is_complete(path: &Path) -> bool {
+    let expected_len = read_commitment(path).ok().flatten();
+    let expected_len = expected_len.map(|body| body.announcement.commitment.witness_len);
+    path.metadata().is_ok_and(|metadata| Some(metadata.len()) == expected_len)
+}
+
+pub async fn import_witnesses(arguments: ImportArguments) -> Result<()> {
+    let mut paths = Vec::new();
+    for path in &arguments.paths {
+        paths.extend(if path.is_dir() { list_witness_files(path)? } else { vec![path.clone()] });
+    }
+    ensure!(!paths.is_empty(), "no file is named HEIGHT-BLOCK_HASH.{WITNESS_EXTENSION}");
+    let client = arguments.connection.create_client()?;
+    client.check_health().await?;
+    let timeout = Duration::from_millis(arguments.timeout_ms);
+    let (progress, mut summary) = (create_progress_bar(paths.len() as u64), Summary::default());
+    let import = async |path: &PathBuf| {
+        import_file(&client, path, timeout).await.with_context(|| path.display().to_string())
+    };
+    let mut results =
+        futures_util::stream::iter(&paths).map(import).buffered(CONCURRENT_IMPORTS_MAX);
+    let mut last_error = None;
+    while let Some(result) = results.next().await {
+        match result {
+            Ok(witness_len) => summary.add_witness(witness_len, &progress),
+            Err(error) => {
+                if let Some(error) = last_error.replace(error) {
+                    _ = progress.suspend(|| writeln!(std::io::stderr(), "error: {error:#}"));
+                }
+                progress.inc(1);
+            }
+        }
+    }
+    drop(progress);
+    arguments.connection.print_result(&summary, |it| {
+        let (count, size) = (it.witness_count, format_bytes(it.byte_count));
+        format!("Imported {count} of {} witnesses, {size}.", paths.len())
+    })?;
+    last_error.map_or(Ok(()), Err)
+}
+
+/// Returns the length of the witness.
+async fn import_file(client: &Client, path: &Path, timeout: Duration) -> Result<u64> {
+    let (height, block_hash) = parse_file_name(path)
+        .with_context(|| format!("expected the name HEIGHT-BLOCK_HASH.{WITNESS_EXTENSION}"))?;
+    let signature = read_commitment(path)?.map(|body| body.announcement.signature);
+    let (witness_len, reader) = open_witness(path)?;
+    let body = stream_pieces(reader);
+    client.import_witness_stream(height, block_hash, signature, timeout, witness_len, body).await?;
+    Ok(witness_len)
+}

@@ -1,0 +1,272 @@
+//! Retention, archives, imports, and reading a range.
+
+use std::fs;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use serde_json::json;
+use witness_client::history::WitnessRange;
+use witness_client::types::{HistoryReport, PostedHeader, Signature, WitnessState};
+use witness_client::{Error, Result};
+
+use crate::diagnosis::run_command;
+use crate::support::*;
+
+/// A finality beyond the 1,024 heights for which a relay keeps the commitments without bodies.
+const DISTANT_FINALITY: u64 = 5000;
+const SHORT_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// Every eighth witness has several chunks.
+fn generate_blocks(last_height: u64) -> Vec<Block> {
+    let get_len = |height: u64| if height % 8 == 1 { 1_300_000 } else { 1000 + height as usize };
+    (1..=last_height).map(|height| Block::generate(height, get_len(height))).collect()
+}
+
+async fn publish_blocks(node: &TestNode, blocks: &[Block]) {
+    let publishes = stream::iter(blocks).map(|block| node.publish_witness(block)).buffered(8);
+    publishes.for_each(async |result| _ = result.unwrap()).await;
+}
+
+fn list_headers(blocks: &[Block]) -> Vec<PostedHeader> {
+    blocks.iter().map(|block| block.get_header().into()).collect()
+}
+
+fn open_range(node: &TestNode, blocks: &[Block], timeout: Duration) -> WitnessRange {
+    let heights = blocks[0].height..=blocks[blocks.len() - 1].height;
+    node.client.sync_witnesses(heights, list_headers(blocks), timeout)
+}
+
+async fn assert_reads(range: &mut WitnessRange, blocks: &[Block]) {
+    for block in blocks {
+        let witness = range.read_witness().await.unwrap().expect("the range has ended early");
+        assert_eq!(witness.commitment.announcement, *block.sign(&get_producer_key()).0);
+        assert!(witness.bytes == block.witness, "height {} has other bytes", block.height);
+    }
+}
+
+async fn get_history(node: &TestNode) -> HistoryReport {
+    node.client.get_status().await.unwrap().history
+}
+
+fn count_body_files(node: &TestNode) -> usize {
+    let paths = list_files(&node.get_data_directory().join("bodies"));
+    paths.iter().filter(|path| path.extension().is_some_and(|it| it != "partial")).count()
+}
+
+async fn import_block(node: &TestNode, block: &Block, signature: Option<Signature>) -> Result<()> {
+    let (len, body) = (block.witness.len() as u64, stream::iter([Ok(block.witness.clone())]));
+    let import =
+        node.client.import_witness_stream(block.height, block.hash, signature, TIMEOUT, len, body);
+    import.await.map(drop)
+}
+
+/// Returns a roster of three nodes, of which the last is stopped, and the blocks that it has missed.
+async fn start_without_last_node(last_height: u64) -> (Network, Vec<Block>) {
+    let (mut network, blocks) = (Network::create_managed(3, &["eu"]), generate_blocks(last_height));
+    network.start_all().await;
+    network[2].stop().await;
+    publish_blocks(&network[0], &blocks).await;
+    (network, blocks)
+}
+
+#[tokio::test]
+async fn joining_node_reads_a_range_in_order_across_its_own_restart() {
+    let (mut network, blocks) = start_without_last_node(200).await;
+    network[2].start_ready().await;
+    let mut range = open_range(&network[2], &blocks, TIMEOUT);
+    assert_reads(&mut range, &blocks[..20]).await;
+    network[2].kill().await;
+    // The rest exceeds the socket's buffers, so the client must resume.
+    tokio::join!(assert_reads(&mut range, &blocks[20..]), network[2].start());
+    assert!(range.read_witness().await.unwrap().is_none());
+    network.assert_no_blame().await;
+}
+
+#[tokio::test]
+async fn node_that_sent_finality_first_is_told_to_sync_and_can() {
+    let (mut network, blocks) = start_without_last_node(12).await;
+    network[2].start().await;
+    network[2].client.put_chain(&build_view(0, Some(DISTANT_FINALITY))).await.unwrap();
+    network[2].wait_until_ready().await;
+    network[2].post_header(&blocks[0]).await;
+    let error = network[2].read_witness(&blocks[0], TIMEOUT).await.unwrap_err();
+    assert_eq!(error.state(), Some(WitnessState::Pruned));
+    assert!(error.to_string().contains("POST /v1/sync"), "{error}");
+    assert_reads(&mut open_range(&network[2], &blocks, TIMEOUT), &blocks).await;
+    network.assert_no_blame().await;
+}
+
+#[tokio::test]
+async fn range_ends_with_an_error_at_the_first_witness_that_nobody_has() {
+    let (mut network, blocks) = (Network::start_line(2).await, generate_blocks(6));
+    publish_blocks(&network[0], &blocks[1..4]).await;
+    let mut range = open_range(&network[1], &blocks[1..], SHORT_TIMEOUT);
+    network[1].assert_delivers(&blocks[3]).await;
+    assert_reads(&mut range, &blocks[1..4]).await;
+    let error = range.read_witness().await.err().unwrap();
+    assert_eq!(
+        (error.status(), error.state()),
+        (Some(404), Some(WitnessState::AwaitingCommitment))
+    );
+    assert!(error.to_string().contains("at height 5"), "{error}");
+    publish_blocks(&network[0], &blocks[4..]).await;
+    network[1].assert_delivers(&blocks[4]).await;
+    network[1].assert_delivers(&blocks[5]).await;
+    assert_reads(&mut range, &blocks[4..]).await;
+
+    let error = open_range(&network[1], &blocks, SHORT_TIMEOUT).read_witness().await.err().unwrap();
+    assert!(error.to_string().contains("the oldest height at the relay's peers is 2"), "{error}");
+    network[1].stop().await;
+}
+
+#[tokio::test]
+async fn range_delivers_only_the_one_block_that_a_header_names() {
+    let (network, blocks) = (Network::start_line(1).await, generate_blocks(2));
+    let node = &network[0];
+    let sibling = Block { hash: blocks[1].hash, ..blocks[0].with_other_witness() };
+    publish_blocks(node, &[blocks[0].clone(), sibling.clone()]).await;
+    let read_first = async |headers| {
+        let mut range = node.client.sync_witnesses(1..=1, headers, Duration::from_millis(100));
+        range.read_witness().await.map(|witness| witness.unwrap().bytes)
+    };
+    assert_eq!(read_first(vec![]).await.unwrap_err().state(), Some(WitnessState::AwaitingHeader));
+    node.post_header(&sibling).await;
+    assert!(read_first(vec![]).await.unwrap() == sibling.witness);
+    assert!(read_first(list_headers(&blocks)).await.unwrap() == blocks[0].witness);
+    assert_eq!(read_first(vec![]).await.unwrap_err().code(), Some("ambiguous_block"));
+    let other_root = PostedHeader::new(sibling.get_header(), Some(blocks[0].hash));
+    assert_eq!(read_first(vec![other_root]).await.unwrap_err().code(), Some("witness_conflict"));
+
+    let header = blocks[0].get_header();
+    for (first_height, last_height, headers) in
+        [(2, 1, vec![]), (0, 65_536, vec![]), (2, 3, vec![header]), (1, 1, vec![header; 2])]
+    {
+        let body =
+            json!({"first_height": first_height, "last_height": last_height, "headers": headers});
+        assert_eq!(
+            node.send_request("POST /v1/sync", body.to_string()).await.status,
+            400,
+            "{body}"
+        );
+    }
+    let body = r#"{"first_height": 1, "last_height": 1}"#;
+    assert_eq!(
+        node.send_request("POST /v1/sync?epoch=1", body).await.json["code"],
+        "unknown_epoch"
+    );
+}
+
+#[tokio::test]
+async fn retention_keeps_a_number_of_final_heights() {
+    let (mut network, blocks) = (Network::create_line(1), generate_blocks(30));
+    network[0].config.storage.retention_blocks = Some(10);
+    network.start_all().await;
+    let node = &network[0];
+    publish_blocks(node, &blocks).await;
+    assert_eq!(get_history(node).await.oldest_height, Some(1));
+    // A wrong finality removes no more than the chain's own would.
+    for (finalized_height, expected_count) in [(25, 15), (DISTANT_FINALITY, 10)] {
+        node.client.put_finalized(finalized_height).await.unwrap();
+        wait_until("the excess is removed", async || count_body_files(node) == expected_count)
+            .await;
+    }
+    assert_reads(&mut open_range(node, &blocks[20..], TIMEOUT), &blocks[20..]).await;
+    let error = import_block(node, &blocks[19], None).await.unwrap_err();
+    assert_eq!(error.code(), Some("beyond_retention"));
+
+    network[0].stop().await;
+    network[0].config.storage.retention_blocks = Some(64_000);
+    network[0].config.storage.disk_cache_mib = Some(100);
+    network[0].start_ready().await;
+    assert_eq!(get_history(&network[0]).await.oldest_height, Some(21));
+    let (_, output) = run_command(&network[0], "config check");
+    assert!(output.contains("64000 blocks need 63.23 GiB for each MiB"), "{output}");
+    assert!(output.contains("storage.disk_cache_mib allows 100.00 MiB"), "{output}");
+}
+
+#[tokio::test]
+async fn archive_fetches_what_it_missed_although_that_is_final_and_keeps_it() {
+    let (mut network, blocks) = start_without_last_node(20).await;
+    let roster_path = network[2].directory.join("roster.toml");
+    let plain_roster = fs::read_to_string(&roster_path).unwrap();
+    let next_roster = plain_roster.replace("version = 1", "version = 2");
+    fs::write(&roster_path, format!("{next_roster}archive = true\n")).unwrap();
+    network[2].config.storage.retention_blocks = Some(1);
+    network[2].start().await;
+    network[2].client.put_chain(&build_view(0, Some(DISTANT_FINALITY))).await.unwrap();
+    wait_until("the archive has every witness", async || count_body_files(&network[2]) == 20).await;
+    let status = network[2].client.get_status().await.unwrap();
+    assert_eq!(status.finalized_height, Some(DISTANT_FINALITY));
+    assert_eq!((status.history.archive, status.history.oldest_height), (true, Some(1)));
+
+    fs::write(network[2].wait_for_body_file(&blocks[0]).await, "damaged").unwrap();
+    network[2].stop().await;
+    network[2].start_ready().await;
+    assert_reads(&mut open_range(&network[2], &blocks, TIMEOUT), &blocks).await;
+    wait_until("the archive is repaired", async || count_body_files(&network[2]) == 20).await;
+
+    // Neither a roster without the entry nor the loss of the commitments removes a witness.
+    network[2].stop().await;
+    fs::write(&roster_path, plain_roster).unwrap();
+    fs::remove_file(network[2].get_data_directory().join("state.redb")).unwrap();
+    network[2].start().await;
+    let mut view = build_view(0, None);
+    view.turns[0].first_height = 100;
+    network[2].client.put_chain(&view).await.unwrap();
+    network[2].wait_for_log("caught up and ready").await;
+    network[2].wait_until_ready().await;
+    assert!(get_history(&network[2]).await.archive);
+    network[2].stop().await;
+    assert_eq!(count_body_files(&network[2]), 20);
+}
+
+#[tokio::test]
+async fn import_restores_a_witness_that_no_node_knows_only_from_the_signed_bytes() {
+    let (network, blocks) = (Network::start_line(2).await, generate_blocks(2));
+    for node in &network.nodes {
+        node.client.put_finalized(1).await.unwrap();
+    }
+    // The first block is final, and the second is not.
+    for block in &blocks {
+        let sign = |block: &Block| Some(block.sign(&get_producer_key()).0.signature);
+        let other = block.with_other_witness();
+        let assert_conflict = |error: Error| assert_eq!(error.code(), Some("witness_conflict"));
+        assert_conflict(import_block(&network[1], &other, sign(block)).await.unwrap_err());
+        import_block(&network[1], block, sign(block)).await.unwrap();
+        assert_conflict(import_block(&network[1], &other, None).await.unwrap_err());
+        assert_conflict(import_block(&network[1], &other, sign(&other)).await.unwrap_err());
+        fs::write(network[1].wait_for_body_file(block).await, "damaged").unwrap();
+        import_block(&network[1], block, None).await.unwrap();
+    }
+    assert_reads(&mut open_range(&network[0], &blocks, TIMEOUT), &blocks).await;
+    network[1].assert_delivers(&blocks[0]).await;
+    network.assert_no_blame().await;
+}
+
+#[tokio::test]
+async fn sync_command_resumes_and_its_directory_can_be_imported() {
+    let (source, blocks) = (Network::start_line(1).await, generate_blocks(9));
+    publish_blocks(&source[0], &blocks).await;
+    let text = serde_json::to_string(&list_headers(&blocks)).unwrap();
+    fs::write(source[0].directory.join("headers.json"), format!("\u{feff}{text}\r\n")).unwrap();
+    let run_sync = |heights: &str| {
+        let arguments = format!("sync {heights} -o backup --headers headers.json");
+        let (exit_code, output) = run_command(&source[0], &arguments);
+        assert_eq!(exit_code, 0, "{output}");
+        output
+    };
+    let backup = source[0].directory.join("backup");
+    let get_path = |block: &Block| backup.join(format!("{}-{}.witness", block.height, block.hash));
+    assert!(run_sync("3 6").starts_with("Read 4 witnesses"));
+    fs::write(get_path(&blocks[3]), "").unwrap();
+    let output = run_sync("1 9");
+    assert!(output.starts_with("Read 6 witnesses") && output.contains("had 3"), "{output}");
+    assert!(blocks.iter().all(|block| fs::read(get_path(block)).unwrap() == block.witness));
+
+    let target = Network::start_line(1).await;
+    fs::write(get_path(&blocks[0]), blocks[0].with_other_witness().witness).unwrap();
+    let (exit_code, output) = run_command(&target[0], &format!("import {}", backup.display()));
+    assert!(exit_code == 5 && output.starts_with("Imported 8 of 9"), "{output}");
+    assert!(output.contains(&blocks[0].hash.to_string()), "{output}");
+    assert_reads(&mut open_range(&target[0], &blocks[1..], TIMEOUT), &blocks[1..]).await;
+}

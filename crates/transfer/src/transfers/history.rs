@@ -1,0 +1,109 @@
+//! The downloads and bodies of a range of old witnesses.
+
+use std::ops::RangeInclusive;
+
+use witness_commitment::CommitmentId;
+use witness_commitment_store::{BlockId, CommitmentStore};
+use witness_primitives::{PeerKey, Timestamp};
+use witness_wire::{ChunkScheme, ChunkSummary, LinkReport, Progress};
+
+use super::Transfers;
+use crate::outbox::Output;
+
+impl<S: ChunkScheme> Transfers<S> {
+    /// Opens the download of `block` as a demanded one, and returns false if there is no room. Each of
+    /// `holders` counts as having offered the whole witness, and the neighbors are queried only after a
+    /// stall. Without `holders`, they are queried at once. Call [`Self::update_priorities`] next.
+    pub fn open_prefetch(
+        &mut self,
+        now: Timestamp,
+        block: BlockId,
+        holders: &[PeerKey],
+        store: &CommitmentStore,
+    ) -> bool {
+        let Some((id, announcement)) = store.find_choice(block) else { return false };
+        let commitment = &announcement.commitment;
+        if !self.build_selection(store).has_room_for_missed(now, commitment, &[])
+            || (holders.is_empty() && !self.admission.missed.try_charge_query(now))
+        {
+            return false;
+        }
+        let Self { table, outbox, admission, .. } = self;
+        let Some(transfer) = table.open_transfer(now, (id, announcement), None, store, outbox)
+        else {
+            return false;
+        };
+        admission.add_demand(now, block, true);
+        let chunks = ChunkSummary::build_full(commitment.get_chunk_count());
+        let progress = Progress { link: LinkReport::default(), id, chunks, is_origin: false };
+        holders
+            .iter()
+            .for_each(|peer| _ = transfer.receive_progress(now, *peer, &progress, outbox));
+        transfer.has_invited_peers = !holders.is_empty();
+        transfer.invite_peers_once(now, outbox);
+        true
+    }
+
+    /// Keeps the body or the download of `block` from giving way. Returns false if it has neither.
+    pub fn renew_prefetch(&mut self, now: Timestamp, block: BlockId, id: &CommitmentId) -> bool {
+        if self.table.bodies.is_held(id) {
+            self.table.bodies.record_use(now, id);
+        } else if self.table.find_transfer(id).is_some() {
+            self.admission.add_demand(now, block, true);
+        } else {
+            return false;
+        }
+        true
+    }
+
+    /// Frees the memory of a complete body, unless it has been live or a peer is requesting it.
+    pub fn release_prefetch(&mut self, now: Timestamp, block: BlockId, id: &CommitmentId) {
+        self.admission.remove_demand(&block);
+        let is_used = (self.table.find_transfer(id))
+            .is_some_and(|it| it.lifecycle.has_been_live() || it.queue.has_open_requests());
+        if !is_used && self.table.bodies.find_body(id).is_some_and(|it| !it.is_pinned()) {
+            // The holders ignore this node's offers, so they get no `Withdraw`.
+            if let Some(transfer) = self.table.find_transfer_mut(id) {
+                let exchanges = transfer.availability.list_exchanges();
+                let holders = exchanges.filter(|(_, it)| it.is_complete()).map(|(peer, _)| peer);
+                Vec::from_iter(holders).into_iter().for_each(|peer| transfer.remove_peer(peer));
+            }
+            self.table.close_transfer(now, id, &mut self.outbox);
+            self.table.remove_body(now, id, &mut self.outbox);
+        }
+    }
+
+    /// Removes a body from the disk. A copy in memory stays.
+    pub fn delete_stored(&mut self, now: Timestamp, id: CommitmentId) {
+        self.outbox.push_output(Output::DeleteBody(id));
+        self.table.set_stored(now, id, false, &mut self.outbox);
+    }
+
+    /// Returns true if `id` has a transfer that has not stalled.
+    pub fn is_downloading(&self, id: &CommitmentId) -> bool {
+        self.table.find_transfer(id).is_some_and(|transfer| transfer.is_downloading())
+    }
+
+    pub fn has_been_live(&self, id: &CommitmentId) -> bool {
+        self.table.find_transfer(id).is_some_and(|transfer| transfer.lifecycle.has_been_live())
+    }
+
+    /// Iterates over the bodies at `heights` that are on disk, in ascending order.
+    pub fn list_stored_at(
+        &self,
+        heights: RangeInclusive<u64>,
+    ) -> impl DoubleEndedIterator<Item = CommitmentId> {
+        let first = CommitmentId { height: *heights.start(), digest: [0; 24] };
+        let last = CommitmentId { height: *heights.end(), digest: [u8::MAX; 24] };
+        self.table.bodies.get_stored().range(first..=last).copied()
+    }
+
+    /// Iterates over the complete bodies in memory, in ascending order.
+    pub fn list_cached(&self) -> impl Iterator<Item = CommitmentId> {
+        self.table.bodies.list_bodies().filter(|(_, body)| body.is_complete()).map(|(id, _)| *id)
+    }
+
+    pub fn count_stored(&self) -> usize {
+        self.table.bodies.get_stored().len()
+    }
+}
