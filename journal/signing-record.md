@@ -90,3 +90,13 @@ Adopting a record that was written before the removal would be unsafe: a start w
 
 The rules of a running key took 1,121 lines with their unit tests. They now take 652, with 85 lines of unit tests and 73 for the marker. The conversion takes 281,
 and import and export 287, so the total has grown. A signature no longer lists directories.
+
+## A snapshot, and a validator that knows the block
+
+A restored record signs again only if the publishing relay has none of three things: the block's commitment, a later commitment of the key that the record lacks, or a root in the block's header.
+Catch-up supplies the first two whenever a peer holds one. The third had a hole: `Session` resent only the roots that it had read, and a producer need not read its own block. With one node whose files were
+written back into their inodes, a second publish was signed although the same session had the first commitment in its hands. A publish now records its root like a read. Before the header is posted, the relay
+cannot learn that root, so the session compares the hash itself, which it computes only for a repeated publish.
+
+What remains is a signature that nobody outside the restored disk remembers. The relay's inputs then equal those of a run in which it never signed, and there it must sign. A resumed memory snapshot equals a
+pause in the same way. A catch-up after each pause would narrow that case to a publish that precedes the detection, but would add a wait to every paused node, and was not built.

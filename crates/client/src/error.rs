@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use witness_api_types::{ChainError, ScheduleError};
 
-use crate::types::{ErrorBody, WitnessState};
+use crate::types::{ErrorBody, Hash, WitnessState};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -73,6 +73,16 @@ impl Error {
         let (state, signed, waiting_for, epoch) = Default::default();
         let body = ErrorBody { code, message, retryable, state, signed, waiting_for, epoch };
         Self::Api { status, body }
+    }
+
+    /// Returns the relay's error for a publish of other bytes than those of `signed_root`.
+    pub(crate) fn create_publish_conflict(signed_root: Hash) -> Self {
+        let message = format!("the producer has signed witness_root {signed_root} for this block");
+        let mut error = Self::create_api(409, "witness_conflict", message);
+        if let Self::Api { body, .. } = &mut error {
+            body.signed = Some(true);
+        }
+        error
     }
 
     /// Returns an error after which a session repeats its attempt at once.

@@ -16,6 +16,8 @@ pub enum Removed {
     RootRetention,
     /// A post that adds a root to a stored header returns before that is durable.
     CorrectionSync,
+    /// An emptied relay gets the turns before this block's root.
+    RootWithView,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -46,6 +48,8 @@ pub struct State {
     /// The root that the validator has posted or read, or 0.
     known_root: u8,
     is_resend_due: bool,
+    /// The `known_root` at the loss of the whole disk, or 0. The relay must accept no other.
+    lost_root: u8,
     has_violation: bool,
     has_early_read: bool,
 }
@@ -62,6 +66,7 @@ pub enum Action {
     Crash,
     TakeSnapshot,
     RestoreSnapshot,
+    Wipe,
 }
 
 impl Model for HeaderRoot {
@@ -76,9 +81,9 @@ impl Model for HeaderRoot {
         use Action::*;
         actions.extend([Receive(A), Receive(B), Confirm, Accept(A), Accept(B)]);
         actions.extend([PostHeader, PostRoot, WriteHeader, Read, Crash]);
-        // The first snapshot is an empty disk.
-        actions
-            .extend([TakeSnapshot, RestoreSnapshot].into_iter().filter(|_| self.allows_disk_loss));
+        if self.allows_disk_loss {
+            actions.extend([TakeSnapshot, RestoreSnapshot, Wipe]);
+        }
     }
 
     fn next_state(&self, previous: &State, action: Action) -> Option<State> {
@@ -86,13 +91,18 @@ impl Model for HeaderRoot {
         let (choice, root) = (state.disk.choice, state.header.unwrap_or(0));
         match action {
             Action::Receive(witness) => state.held |= witness,
-            Action::Confirm => state.is_confirmed = true,
+            Action::Confirm => {
+                // Catch-up needs the turns, which become durable together with the view's headers.
+                let has_view = state.lost_root == 0 || state.disk.header.is_some();
+                state.is_confirmed |= has_view || self.removed == Removed::RootWithView;
+            }
             Action::Accept(witness) => {
                 let is_permitted = match root {
                     0 => state.is_confirmed && state.held == witness,
                     root => root == witness && state.held & witness != 0,
                 };
                 (choice == 0 && is_permitted).then_some(())?;
+                state.has_violation |= ![0, witness].contains(&state.lost_root);
                 state.disk = Disk { choice: witness, header: state.header };
             }
             Action::PostHeader => {
@@ -121,10 +131,12 @@ impl Model for HeaderRoot {
                 state.known_root = choice;
             }
             Action::TakeSnapshot => state.snapshot = state.disk,
-            Action::Crash | Action::RestoreSnapshot => {
-                if action == Action::RestoreSnapshot {
-                    state.disk = state.snapshot;
-                }
+            Action::Crash | Action::RestoreSnapshot | Action::Wipe => {
+                (state.disk, state.lost_root) = match action {
+                    Action::RestoreSnapshot => (state.snapshot, 0),
+                    Action::Wipe => (Disk::default(), state.known_root),
+                    _ => (state.disk, state.lost_root),
+                };
                 (state.header, state.held, state.is_confirmed) = (state.disk.header, 0, false);
                 state.is_resend_due = self.resends_roots && state.known_root != 0;
             }
@@ -154,6 +166,7 @@ mod tests {
         holds_with_crashes_and_no_replay: Holds, CRASH;
         limit_snapshot_without_resent_roots: Violated, HeaderRoot { resends_roots: false, ..LOSS };
         needs_delivery_check: Violated, HeaderRoot { removed: DeliveryCheck, ..LOSS };
+        needs_root_with_view: Violated, HeaderRoot { removed: RootWithView, ..LOSS };
         needs_root_retention: Violated, HeaderRoot { removed: RootRetention, ..LOSS };
         needs_correction_sync: Violated, HeaderRoot { removed: CorrectionSync, ..CRASH };
     }

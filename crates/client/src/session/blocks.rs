@@ -1,12 +1,12 @@
-//! A session's headers, and the roots that it has read.
+//! A session's headers, and the roots that it has read or published.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use crate::types::*;
 use crate::{Error, Result};
 
-/// Bounds the headers, and the blocks with roots: 36 hours of the chain.
-const BLOCK_COUNT_MAX: usize = 65_536;
+/// Bounds the headers, and the blocks with roots: three days, for which a relay runs without finality.
+const BLOCK_COUNT_MAX: usize = 131_072;
 
 /// A height and a block hash.
 pub(super) type Block = (u64, Hash);
@@ -99,6 +99,23 @@ impl Blocks {
             Some(root).filter(|_| !reads.is_verdict_due || reads.verdict_root == Some(root));
         reads.is_verdict_due = true;
         Ok(())
+    }
+
+    /// Like a root that was read, that of a publish goes to each new instance with the block's header.
+    pub fn record_publish(
+        &mut self,
+        block: Block,
+        producer: PublicKey,
+        root: Hash,
+        is_replayed: bool,
+    ) {
+        self.headers.entry(block).and_modify(|entry| entry.is_sent &= !is_replayed);
+        self.get_reads(block).roots.insert(Some(producer), root);
+    }
+
+    /// Returns the root that `producer` is known to have signed for `block`.
+    pub fn get_signed_root(&self, block: Block, producer: PublicKey) -> Option<Hash> {
+        self.reads.get(&block)?.roots.get(&Some(producer)).copied()
     }
 
     /// Returns the root that a verdict on the block means. A later read starts anew.

@@ -93,7 +93,8 @@ impl Session {
 
     /// Publishes `witness`, and retries with the same bytes. `timeout` includes the uploads.
     ///
-    /// If the session has a turn for `height`, only its producer signs.
+    /// If the session has a turn for `height`, only its producer signs. Once the session knows that
+    /// producer's root for the block, other bytes are the error `witness_conflict`.
     pub async fn publish_witness(
         &self,
         height: u64,
@@ -101,11 +102,23 @@ impl Session {
         witness: Bytes,
         timeout: Duration,
     ) -> Result<CommitmentBody> {
-        let witness = &witness;
-        self.retry_call(timeout, |Target { client, .. }, _| async move {
-            let producer = self.delivery.lock_state().view.turns.get_producer(height);
+        let (block, witness) = ((height, block_hash), &witness);
+        self.retry_call(timeout, |Target { client, generation }, _| async move {
+            let (producer, signed_root) = {
+                let state = self.delivery.lock_state();
+                let producer = state.view.turns.get_producer(height);
+                (producer, producer.and_then(|key| state.blocks.get_signed_root(block, key)))
+            };
+            // A relay whose disk is a snapshot learns the root only with the header.
+            if let Some(root) = signed_root.filter(|root| blake3::hash(witness) != root.0) {
+                return Err(Error::create_publish_conflict(root));
+            }
             let client = producer.map(|key| client.with_producer(key)).unwrap_or(client);
-            client.publish_witness(height, block_hash, witness.clone()).await
+            let body = client.publish_witness(height, block_hash, witness.clone()).await?;
+            let (signed, mut state) = (body.announcement.commitment, self.delivery.lock_state());
+            let is_replayed = state.generation != generation;
+            state.blocks.record_publish(block, signed.producer, signed.witness_root, is_replayed);
+            Ok(body)
         })
         .await
     }

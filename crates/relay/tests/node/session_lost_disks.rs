@@ -185,3 +185,37 @@ async fn relay_with_an_old_roster_file_does_not_catch_up_from_a_removed_node() {
         block.witness
     );
 }
+
+/// Writing the earlier bytes into the same inodes equals the restore of a disk snapshot. No peer has the block.
+#[tokio::test]
+async fn root_of_a_publish_keeps_a_restored_signing_record_from_signing_again() {
+    for has_header in [false, true] {
+        let (mut network, block) = (Network::start_line(1).await, Block::generate(1, 10));
+        let (node, other_side) = (&mut network[0], block.with_other_witness());
+        let session = Session::new(node.client.clone());
+        session.put_schedule(&build_schedule()).await.unwrap();
+        let paths = [list_files(&node.directory), list_files(&node.get_data_directory())].concat();
+        let files = paths.into_iter().filter_map(|path| Some((fs::read(&path).ok()?, path)));
+        let snapshot = Vec::from_iter(files);
+        session.publish_witness(1, block.hash, block.witness.clone(), TIMEOUT).await.unwrap();
+        if has_header {
+            session.post_headers(&[block.get_header()]).await.unwrap();
+        }
+        node.kill().await;
+        fs::remove_dir_all(node.get_data_directory().join("bodies")).unwrap();
+        snapshot.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+        node.start().await;
+        wait_until("the state is sent", async || session.synchronize_state().await.is_ok()).await;
+        node.wait_until_ready().await;
+
+        let result = match has_header {
+            true => node.publish_witness(&other_side).await,
+            false => session.publish_witness(1, block.hash, other_side.witness, TIMEOUT).await,
+        };
+        let Err(witness_client::Error::Api { body, .. }) = result else {
+            panic!("a second witness is signed: has_header is {has_header}")
+        };
+        assert_eq!((body.code.as_str(), body.signed), ("witness_conflict", Some(true)));
+        session.publish_witness(1, block.hash, block.witness.clone(), TIMEOUT).await.unwrap();
+    }
+}
