@@ -51,3 +51,14 @@ The omission and the named turns were not run on real processes.
 **Since 0.5.0.** [Catch-up by segment](../catch-up-by-segment.md) replaces the probes and the limit of 10 s between upgraded peers. Four expected failures pass. The wrong answer remains for a holder of an
 earlier release. A producer that floods heights delays no live block of another, but still readiness, by 1 s for each such height, unless a header shows that they are in the future.
 That is the expected failure `full_pages_of_a_hostile_producer_do_not_delay_readiness`.
+
+**A holder of an earlier release.** Its pages cannot be bounded, but a page always starts with the requested block. So where its short pages have left heights uncovered, a first choice
+stays tentative until that peer has answered for exactly that block (`sync/block_checks.rs`). The test with 5,000 blocks passes, and so does a conflict that is announced after the paging has ended.
+
+A live block cannot be checked. Its hash is unknown before its announcement, so the request cannot be sent ahead, and any peer can claim that release and answer each one after 0.99 s. The check therefore
+covers the blocks that catch-up has brought, and the heights up to the highest header at the end of the start. Those include every block that the validator has read. Letting that height follow the headers would
+make a live block wait whenever its header arrives first. Taking it from the highest commitment would let one producer's early signature delay a node without headers for three days.
+
+The limit of 10 s was meant to go, and stays. It is what protects signing, a block that was signed ahead of its height, and a node without headers, up to about 4,000 excluded blocks.
+The cost of the check is that a hostile peer can hold each missed block for 1 s, because that release answers one request at a time. The block that a read waits for goes first.
+The tests are in `block_checks.rs`, in virtual time. The rule that a page starts with its block was read from the source of 0.4.0, and not run against its binary.

@@ -107,6 +107,10 @@ impl Table {
         self.entries.get(key)?.choice.as_ref()
     }
 
+    pub fn has_tentative_choice(&self, key: &CommitmentKey) -> bool {
+        self.get_choice(key).is_some_and(|choice| choice.acceptance == Acceptance::Tentative)
+    }
+
     pub fn get_choice_mut(&mut self, key: &CommitmentKey) -> Option<&mut Choice> {
         self.entries.get_mut(key)?.choice.as_mut()
     }

@@ -27,8 +27,10 @@ impl CommitmentStore {
     ) -> Result<FrameClass, Box<Offense>> {
         self.hold_if_unscheduled(now, peer, announcement);
         let class = self.receive_announcement(now, Some(peer), announcement, Channel::Flood)?;
+        let key = CommitmentKey::from(&announcement.commitment);
         if class == FrameClass::Useful
-            && !self.catch_up.is_confirmed(announcement.commitment.height)
+            && (!self.catch_up.is_confirmed(key.height)
+                || self.catch_up.block_checks.contains_key(&key))
         {
             self.send_requests(now);
         }
@@ -237,8 +239,9 @@ impl CommitmentStore {
                     || self.quota.try_charge_forward(now, &self.chain, &key))
                     && (self.is_quota_exempt(&key) || self.quota.try_charge_shared_forward(now, 1));
                 // A tombstone shows that this was the choice, so a conflict must not discard it.
-                let is_final =
-                    self.catch_up.is_confirmed(key.height) || self.tombstones.contains_key(&key);
+                let is_final = self.tombstones.contains_key(&key)
+                    || (self.catch_up.is_confirmed(key.height)
+                        && !self.catch_up.start_block_check(key, false));
                 self.add_choice(verified, peer, should_forward, is_final);
             }
         }
@@ -313,7 +316,7 @@ impl CommitmentStore {
         let is_first = self.table.list_siblings(&key).all(|(_, entry)| entry.conflict.is_none());
         let is_late = self.chain.is_finalized(key.height);
         self.table.insert_proof(proof, is_late);
-        if self.table.get_choice(&key).is_some_and(|it| it.acceptance == Acceptance::Tentative) {
+        if self.table.has_tentative_choice(&key) {
             self.outputs.extend(self.table.remove_choice(key).map(Output::Discarded));
         }
         let build_record =

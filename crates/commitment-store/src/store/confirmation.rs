@@ -123,14 +123,18 @@ impl CommitmentStore {
         let keys: Vec<_> =
             confirmed.list_ranges().flat_map(|it| self.table.list_keys(it)).collect();
         for key in keys.into_iter().rev() {
-            if self.table.get_choice(&key).is_some_and(|choice| self.is_oversize(choice)) {
-                continue;
+            let is_from_catch_up = !self.client.announced_keys.contains(&key);
+            if self.table.has_tentative_choice(&key)
+                && !self.catch_up.start_block_check(key, is_from_catch_up)
+            {
+                self.reserve_choice(key);
             }
-            let choice = self.table.get_choice_mut(&key);
-            if let Some(choice) = choice.filter(|it| it.acceptance == Acceptance::Tentative) {
-                choice.acceptance = Acceptance::Reserved;
-                let record = StoreRecord::Commitment(*choice.announcement);
-                self.persist_record(record);
+        }
+        for key in std::mem::take(&mut self.catch_up.block_checks.released_keys) {
+            if self.catch_up.is_confirmed(key.height)
+                && !self.catch_up.block_checks.contains_key(&key)
+            {
+                self.reserve_choice(key);
             }
         }
         if self.catch_up.has_completed() && !std::mem::replace(&mut self.has_caught_up, true) {
@@ -147,6 +151,18 @@ impl CommitmentStore {
         self.outputs.extend((!was_ready && self.catch_up.is_ready()).then_some(Output::Ready));
         let headers = confirmed.list_ranges().flat_map(|heights| self.chain.list_headers(heights));
         self.outputs.extend(headers.map(|key| Output::BlockChanged(key.get_block())));
+    }
+
+    /// Makes the choice for `key` final, if it is tentative and not oversize.
+    pub(super) fn reserve_choice(&mut self, key: CommitmentKey) {
+        if self.table.has_tentative_choice(&key)
+            && self.table.get_choice(&key).is_some_and(|choice| !self.is_oversize(choice))
+            && let Some(choice) = self.table.get_choice_mut(&key)
+        {
+            choice.acceptance = Acceptance::Reserved;
+            let record = StoreRecord::Commitment(*choice.announcement);
+            self.persist_record(record);
+        }
     }
 
     /// Makes each candidate at the `confirmed` heights a tentative choice. If its key has another one,

@@ -84,11 +84,8 @@ impl CommitmentStore {
             if announcement.commitment.witness_root != witness_root {
                 self.discard_tentative(key);
                 self.chain.set_rejected(announcement);
-            } else if !self.is_oversize(&choice)
-                && let Some(choice) = self.table.get_choice_mut(&key)
-            {
-                choice.acceptance = Acceptance::Reserved;
-                self.persist_record(StoreRecord::Commitment(*announcement));
+            } else {
+                self.reserve_choice(key);
             }
         }
     }

@@ -33,6 +33,7 @@ impl CommitmentStore {
         let Some(key) = self.chain.get_scheduled_key(block) else { return };
         self.verify_choice(now, key);
         self.apply_header_root(now, key);
+        self.prioritize_block_check(key);
         let is_needed = match self.table.get_choice(&key) {
             // The peers may have removed the commitment, and then cannot fetch the body.
             Some(_) => body == BodyState::Stalled,
@@ -47,6 +48,12 @@ impl CommitmentStore {
                 None => self.lookups.add_commitment_demand(now, key),
             }
             self.request_pin(now, key);
+        }
+    }
+
+    fn prioritize_block_check(&mut self, key: CommitmentKey) {
+        if self.catch_up.block_checks.contains_key(&key) {
+            self.catch_up.block_checks.demanded_key = Some(key);
         }
     }
 
@@ -72,6 +79,9 @@ impl CommitmentStore {
         let key = CommitmentKey::from(request.header);
         self.verify_choice(now, key);
         if self.chain.is_scheduled(&key) {
+            if service != LookupService::Reply {
+                self.prioritize_block_check(key);
+            }
             if let (LookupService::Follow, Some(witness_root)) = (service, request.pinned_root) {
                 self.follow_pin(now, key, Pin { witness_root, witness_len: request.pinned_len });
             }

@@ -220,8 +220,7 @@ impl CommitmentStore {
 
     /// Removes a tentative choice that catch-up will no longer confirm. Returns true if `key` had one.
     pub(super) fn discard_tentative(&mut self, key: CommitmentKey) -> bool {
-        let choice = self.table.get_choice(&key);
-        let is_tentative = choice.is_some_and(|choice| choice.acceptance == Acceptance::Tentative);
+        let is_tentative = self.table.has_tentative_choice(&key);
         if is_tentative {
             self.outputs.extend(self.table.remove_entry(key).map(Output::Discarded));
         }

@@ -88,8 +88,10 @@ impl CommitmentStore {
         }
         // A tentative choice can still be discarded, and a conflict can still be found.
         let is_oversize = self.table.get_choice(&key).is_some_and(|it| self.is_oversize(it));
+        let is_confirmed =
+            self.catch_up.is_confirmed(block.height) && !self.table.has_tentative_choice(&key);
         if !self.chain.is_finalized(block.height)
-            && (is_oversize || (header_root.is_none() && !self.catch_up.is_confirmed(block.height)))
+            && (is_oversize || (header_root.is_none() && !is_confirmed))
         {
             return Err(PinError::NotReady);
         }

@@ -124,6 +124,19 @@ pub(super) fn build_request(
     Some(request)
 }
 
+/// Builds the request for the next block that `identity` has to check.
+pub(super) fn build_block_request(
+    identity: &PublicKey,
+    SyncState { chain, table, catch_up, .. }: &mut SyncState,
+) -> Option<SyncRequest> {
+    let key = catch_up
+        .block_checks
+        .select_key(identity, |key| chain.is_scheduled(key) && table.has_tentative_choice(key))?;
+    let turns = chain.get_schedule().get_turns_within(Heights::from_height(key.height)).to_vec();
+    let catch_up = Some(Box::new(CatchUpRequest { needs_unscheduled: true, turns }));
+    Some(SyncRequest { catch_up, ..SyncRequest::new(key.height, key.get_block()) })
+}
+
 /// Returns true if `reply`, which ends above `next_block`, has enough valid and distinct signatures of
 /// the requested producers. Only they can make a peer need another request.
 pub(super) fn check_full_page(
@@ -175,6 +188,9 @@ pub(super) fn record_reply(
     let report = read_report(reply, request, has_segments);
     let has_same_peers = report.peers_digest.is_some()
         && report.peers_digest == compute_peers_digest(catch_up, &identity);
+    if !has_segments && matches!(truncation, Some((_, false))) {
+        catch_up.block_checks.add_peer(identity);
+    }
     catch_up.tallies.update_peer(identity, |peer| {
         peer.has_same_peers = has_same_peers;
         if let Some(block) = next_block

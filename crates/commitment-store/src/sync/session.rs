@@ -36,6 +36,8 @@ pub(crate) enum RequestKind {
     Live,
     /// Catch-up for any heights.
     History,
+    /// Catch-up for one block of [`super::block_checks`].
+    Block,
     /// Repair of a few heights.
     Query,
     Repair,
@@ -69,7 +71,7 @@ pub(super) struct Session {
     pub open_requests: VecDeque<OpenRequest>,
     pub repair: Repair,
     /// The least recently used one is first.
-    kinds: [RequestKind; 5],
+    kinds: [RequestKind; 6],
     item_limit: usize,
     /// The producers of the latest live requests, newest first. They take turns too.
     live_producers: VecDeque<PublicKey>,
@@ -85,7 +87,7 @@ impl Session {
     /// Catch-up must know that `identity` is connected.
     pub fn new(now: Timestamp, identity: PublicKey, state: &SyncState) -> Self {
         use RequestKind::*;
-        let mut kinds = [History, Live, Query, Repair, Lookup];
+        let mut kinds = [History, Live, Block, Query, Repair, Lookup];
         // The first reply normally covers all heights. A peer must not avoid the live ones by reconnecting.
         if state.catch_up.tallies.timer.has_start_ended() {
             kinds.swap(0, 1);
@@ -163,6 +165,10 @@ impl Session {
                         state,
                     )?
                 }
+                RequestKind::Block if self.open_requests.iter().all(|it| it.kind != kind) => {
+                    segments::build_block_request(&self.identity, state)?
+                }
+                RequestKind::Block => return None,
                 _ if !may_repair => return None,
                 RequestKind::Repair if !self.pending_heights.is_empty() => return None,
                 RequestKind::Query | RequestKind::Repair => {
@@ -254,6 +260,12 @@ impl Session {
         state.catch_up.tallies.edit_timeouts(self.identity, |peer| {
             (peer.requested_at, peer.silent_since) = (next_sent_at, next_sent_at)
         });
+        let checked_turn =
+            open.request.get_turns().first().filter(|_| open.kind == RequestKind::Block);
+        let checked_key =
+            checked_turn.map(|it| CommitmentKey::new(open.request.last_block, it.producer));
+        let clock = state.catch_up.tallies.timer.clock;
+        state.catch_up.block_checks.record_reply(clock, &self.identity, checked_key);
         if matches!(open.kind, RequestKind::History | RequestKind::Repair) {
             self.item_limit =
                 truncation.map_or(SYNC_DIGESTS_MAX.min(4 * self.item_limit), |_| ITEM_LIMIT_MIN);

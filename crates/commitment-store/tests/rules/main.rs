@@ -1,5 +1,6 @@
 //! The store's rules, on stores that exchange messages in virtual time.
 
+mod block_checks;
 mod catch_up;
 mod catch_up_delays;
 mod choices;

@@ -94,7 +94,11 @@ fn assert_lost_choice_is_recovered(scenario: Scenario) {
         network.add_header(0, &sign_block(height));
     }
 
-    let elapsed_ms = network.wait_until(|it| it.get_store(0).is_caught_up(choice_height));
+    let elapsed_ms = network.wait_until(|it| {
+        let is_equivocated = it.get_state(0, &choice) == WitnessState::Equivocated;
+        it.get_store(0).is_caught_up(choice_height)
+            && (is_equivocated || it.get_accepted(0, &choice).is_some())
+    });
     assert!(
         !network.is_accepted(0, &conflict),
         "node 0 has accepted a second witness after {elapsed_ms} ms: {scenario:?}"
@@ -174,7 +178,6 @@ fn peer_of_the_previous_release_with_3000_blocks_of_another_producer_is_awaited(
 }
 
 #[test]
-#[should_panic(expected = "node 0 has accepted a second witness")]
 fn peer_of_the_previous_release_with_5000_blocks_of_another_producer_is_awaited() {
     assert_lost_choice_is_recovered(Scenario {
         turn_count: 1,
