@@ -93,7 +93,17 @@ nodes exposed. The cost is one `chain apply` after a restore, at a relay without
 
 ## A large finalization
 
-Open. One call that finalizes 60,000 headers delayed live reads by 0.6 to 0.7 s (one machine, under other load). The call was not profiled. By the code, it does three things
+One call that finalized 60,000 headers delayed live reads by 0.6 to 0.7 s (one machine, under other load). The call was not profiled. By the code, it does three things
 for each header: it reports a state under the core's lock, the driver turns that into an event before any later action, and the store removes the header's row in the commit
 that the next commitment waits for. So no single batch size bounds the delay. Pruning a bounded number of heights at each timeout would spread the third, but
-`first_unpruned_height` would then lag finality, which recalls and rollbacks depend on. A validator avoids the delay by finalizing a backlog in steps.
+`first_unpruned_height` would then lag finality, which recalls and rollbacks depend on.
+
+`PUT /v1/finalized` now raises finality by 1,024 headers at a time, and waits for each commit. Every step is a valid view, so the core is unchanged. A height above the schedule takes no step.
+Three alternating runs of a standalone relay, which published and read a small block every 10 ms (one machine, eight reserved cores, a test build):
+
+| | Slowest publish and read (ms) | The call (ms) |
+|---|---|---|
+| One step | 526 to 579 | 528 to 579 |
+| Steps of 1,024 | 27 to 39 | 641 to 874 |
+
+`PUT /v1/chain` stays one step, because a view is applied whole or not at all.

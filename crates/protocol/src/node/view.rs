@@ -18,6 +18,13 @@ impl<S: ChunkScheme> Node<S> {
         self.final_header_height
     }
 
+    /// Returns the height of the header at `index` among those above finality.
+    pub fn find_open_header_height(&self, index: usize) -> Option<u64> {
+        let first_height =
+            self.store.get_finalized_height().map_or(Some(0), |it| it.checked_add(1))?;
+        self.store.list_headers(first_height).nth(index).map(|header| header.height)
+    }
+
     /// Call it for each new header.
     pub(super) fn compare_header_with_finality(&mut self, height: u64) {
         if self.store.list_headers(height).next_back().is_none_or(|it| it.height == height) {

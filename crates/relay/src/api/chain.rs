@@ -14,9 +14,12 @@ use witness_protocol::{ChainView, PostedHeader, Roster, RosterError, ScheduleUpd
 
 use super::extract::{JsonBody, NoFields, Query, parse_json};
 use super::{Api, ApiError, ApiState, Cause, run_blocking};
+use crate::engine_handle::RelayNode;
 
 /// Headers applied in one hold of the core's lock, so that a long list does not stall the driver.
 const HEADERS_PER_UPDATE: usize = 256;
+/// Headers that one commit finalizes. A live block's commitment waits for the removal of their rows.
+const HEADERS_PER_FINALIZATION: usize = 1024;
 /// Lets live blocks pass between two batches. A yield would take the engine's lock again at once.
 const HEADER_BATCH_PAUSE: Duration = Duration::from_millis(1);
 /// A longer body is not parsed on the thread that serves the API.
@@ -181,7 +184,17 @@ pub(super) async fn put_finalized(
     Query(EpochQuery { epoch }): Query<EpochQuery>,
     JsonBody(FinalizedBody { height }): JsonBody<FinalizedBody>,
 ) -> Result<Json<FinalizedBody>, ApiError> {
-    let body = api.update_chain(ChainView::from_finality(epoch, height), Vec::new(), false).await?;
+    let finalize =
+        |height| api.update_chain(ChainView::from_finality(epoch, height), Vec::new(), false);
+    // A height above the schedule is refused, and must change nothing.
+    let find_step = |node: &RelayNode| {
+        let is_valid = Some(height) <= node.get_schedule().get_last_height();
+        node.find_open_header_height(HEADERS_PER_FINALIZATION).filter(|it| is_valid && *it < height)
+    };
+    while let Some(step_height) = api.relay.engine.query_node(find_step) {
+        finalize(step_height).await?;
+    }
+    let body = finalize(height).await?;
     Ok(Json(FinalizedBody { height: body.view.finalized_height.unwrap_or(height) }))
 }
 

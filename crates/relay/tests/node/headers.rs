@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use witness_client::types::{PostedHeader, WitnessState};
+use witness_client::types::{Header, PostedHeader, WitnessState};
 use witness_commitment::{CHUNK_LEN, Hash};
 
 use crate::signer::try_publish;
@@ -150,4 +150,22 @@ async fn crash_does_not_restore_a_header_whose_root_was_corrected() {
     node.kill().await;
     node.start().await;
     assert_read_conflicts(node, &block).await;
+}
+
+#[tokio::test]
+async fn backlog_of_headers_is_finalized_whole_or_not_at_all() {
+    let network = Network::start_line(1).await;
+    let (client, first) = (&network[0].client, Block::generate(1, 10).get_header());
+    client
+        .post_headers(&Vec::from_iter((1..=5000).map(|height| Header { height, ..first })))
+        .await
+        .unwrap();
+    let get_finalized_height = async || client.get_chain().await.unwrap().view.finalized_height;
+    let error = client.put_finalized(u64::MAX).await.unwrap_err();
+    assert_eq!(
+        (error.code(), get_finalized_height().await),
+        (Some("finality_above_schedule"), None)
+    );
+    client.put_finalized(4000).await.unwrap();
+    assert_eq!(get_finalized_height().await, Some(4000));
 }
