@@ -29,7 +29,8 @@ Honest peers sent 22 KiB/s on the median link, and at most 23 KiB/s on one witho
 A first attempt allowed 12 KiB/s. It suspended links 52 times in 28 blocks, and raised the worst block from 1,144 to 1,234 ms. The 36 KiB/s now allowed suspended none there.
 
 **Still open.** Forecasts of a witness that never arrives are not charged. Honest peers send them too and can supply no chunk, so a faulty producer
-could otherwise suspend every link before the next turn.
+could otherwise suspend every link before the next turn. Lifting such a suspension at the next complete witness was considered: the allowance is spent while the
+witness still looks live, so a producer that alternates complete and withheld witnesses keeps half of the leak.
 
 **Cost.** When a node upstream fails, an honest peer's forecasts can be passed over until it has delivered a few chunks.
 With 20 MiB every 0.3 s, 8 suspensions occurred on 300 link directions in 60 blocks. A suspended link takes a round trip more for each chunk.

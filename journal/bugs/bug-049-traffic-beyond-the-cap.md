@@ -28,6 +28,9 @@ charged requested padding to the wasted budget, up to 5 MiB, and let useful chun
 `first_block_with_trickling_nodes_near_the_producer_is_on_time`, and `one_long_connection_carries_the_first_witness` failed too.
 `padding_counts_toward_the_cap_on_useless_bytes` is expected to fail.
 
+No accounting closes this. The first witness on a long path needs 12 MiB of padding and 8 MiB of credit before its sender has delivered a useful byte, and an honest sender that
+is paused at that moment delivers the same 20 MiB as the attacker. So a lower grant makes that block late, and one budget over all bytes would pause the honest peer for two minutes.
+
 ## Searches (open)
 
 Every node that a search reaches downloads the body, at the lowest priority and within a rate limit. A search spreads only through nodes that have no
