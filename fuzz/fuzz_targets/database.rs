@@ -1,16 +1,11 @@
 //! A damaged database file returns every committed row, or reports the damage.
 #![no_main]
-#![allow(dead_code)]
-
-#[path = "../../crates/relay/src/storage/database.rs"]
-mod database;
 
 use std::fs;
 use std::sync::LazyLock;
 
-use database::{Database, DatabaseError, Rows};
 use witness_fuzz::{Edit, apply_edits};
-use witness_relay::files;
+use witness_relay::database::{Database, DatabaseError, Rows};
 
 struct Original {
     rows: Rows,

@@ -14,4 +14,4 @@ that disappears. The running signer decides from memory, so the damage cannot af
 
 **Cost.** One or two short hashes per changed row, and a field of store format 2.
 
-**Test.** `reports_damage_that_a_later_commit_has_rewritten` in `crates/relay/src/storage/database.rs`.
+**Test.** `reports_damage_that_a_later_commit_has_rewritten` in `crates/relay/src/storage/database/tests.rs`.

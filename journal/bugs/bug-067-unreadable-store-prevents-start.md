@@ -16,4 +16,4 @@ I/O error, which is retried.
 **Cost.** A device that fails two reads and then accepts the rename loses the node's own evidence to the renamed file.
 
 **Tests.** `rebuilds_a_commitment_store_that_has_an_unreadable_block` in `crates/relay/tests/node/disk_faults.rs`, and
-`does_not_take_a_failed_lookup_for_a_removal` in `crates/relay/src/storage/database.rs`.
+`does_not_take_a_failed_lookup_for_a_removal` in `crates/relay/src/storage/database/tests.rs`.

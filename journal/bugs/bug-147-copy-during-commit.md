@@ -12,4 +12,4 @@ fails and leaves it intact, and the next attempt merges it.
 **Cost.** That one publish gets a retryable error. `cp` takes no lock, so it can still run between one comparison and its write. `mv`
 has no such window, and the manual says to move a record.
 
-**Test.** `a_commit_neither_damages_nor_hides_a_copy_over_a_guarded_file` in `crates/relay/src/storage/database.rs`.
+**Test.** `a_commit_neither_damages_nor_hides_a_copy_over_a_guarded_file` in `crates/relay/src/storage/database/tests.rs`.

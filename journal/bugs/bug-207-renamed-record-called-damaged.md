@@ -13,4 +13,4 @@ without an ID is still compared, because a file that has lost its first commit h
 **Cost.** One value in store format 2, and 16 bytes in a lock file. A record of format 1 must be opened once before such a rename, or be moved with its lock file.
 
 **Tests.** `a_key_and_its_record_take_the_file_names_of_a_retired_key` in `crates/relay/tests/node/signing_records.rs`, and
-`compares_a_guarded_file_only_with_its_own_lock_file` in `crates/relay/src/storage/database.rs`.
+`compares_a_guarded_file_only_with_its_own_lock_file` in `crates/relay/src/storage/database/tests.rs`.

@@ -10,4 +10,4 @@
 **Fix.** The refusal stays: a backup that was restored over the record leaves the same files, and could allow a second signature. The message now names both
 causes and the `.lock` file, and `docs/storage.md` says when to delete that file.
 
-**Test.** The error of an earlier copy is checked in the tests of `crates/relay/src/storage/database.rs`.
+**Test.** The error of an earlier copy is checked in the tests of `crates/relay/src/storage/database/tests.rs`.

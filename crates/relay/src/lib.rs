@@ -30,6 +30,7 @@ mod waiters;
 
 pub use config::Config;
 pub use runtime::{EngineWrapper, run, run_with_loader};
+pub use storage::{database, decode_rows};
 pub use witness_transport as transport;
 
 /// The version of this release.

@@ -5,7 +5,7 @@
 //! and removes bodies, and one reads chunks for peers.
 
 mod body_host;
-mod database;
+pub mod database;
 mod migration;
 mod record_queue;
 mod record_store;
@@ -18,6 +18,7 @@ mod store_space;
 pub(crate) use body_host::RelayBodyHost;
 pub(crate) use record_queue::{RecordQueue, SyncRequest};
 pub(crate) use record_store::RecordStore;
+pub use record_store::decode_rows;
 pub use signing::{Interchange, KeyConfig, RecordSummary};
 pub(crate) use signing::{SignError, SigningRecord, SigningRecords};
 pub(crate) use startup::Storage;

@@ -183,10 +183,7 @@ pub(super) fn decode_row<T: serde::de::DeserializeOwned>(
 }
 
 /// Converts the `rows` of an earlier format in place, and decodes them.
-pub(super) fn decode_rows(
-    rows: &mut Rows,
-    format_version: u64,
-) -> Result<StoredState, DatabaseError> {
+pub fn decode_rows(rows: &mut Rows, format_version: u64) -> Result<StoredState, DatabaseError> {
     migrate_rows(rows)?;
     let mut stored = StoredState::default();
     for (key, value) in rows.iter() {
