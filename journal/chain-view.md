@@ -87,6 +87,7 @@ sentries. Holding catch-up until a later call needs a release, and a timeout for
 That limit left the wrong answer for any older block that no peer remembered. It existed only to bound one request and one hold of the core's lock. The view now takes
 all headers, in a body of up to 64 MiB. In the relay's own epoch they are added in batches before the turns. A higher epoch would remove them, so it takes them in its own hold of the lock. A field
 that states from which height the headers are complete was rejected: it needs a second call that releases the lower heights, and a client that never sends it stops their reads.
+A `Session` gave a new relay 131,072 headers with roots in 3.4 s, in either kind of epoch (one machine, a test build, one run each).
 
 A store that is recognized as restored has turns already, so it waits for the view too. At first only a node with a roster did, which left meshes and private
 nodes exposed. The cost is one `chain apply` after a restore, at a relay without a validator. A snapshot that looks intact, and a sentry with turns from a trusted peer, do not wait.
