@@ -91,6 +91,10 @@ impl StoredRosters {
         self.rosters.last()
     }
 
+    pub fn get_addresses(&self) -> Option<&StoredAddresses> {
+        self.addresses.as_deref()
+    }
+
     /// Takes `height` as the chain's last after a rollback. Returns true if the known one was higher.
     pub fn lower_height(&mut self, height: u64) -> bool {
         let next_height = height.saturating_add(1);

@@ -51,6 +51,7 @@ pub use witness_wire::{self as wire, Blake3Chunks, ChunkScheme, Message};
 /// The bounds that drivers need.
 pub mod limits {
     pub use witness_commitment_store::limits::*;
+    pub use witness_link::DEFAULT_UPLINK_MBIT;
     pub use witness_peers::{
         DEADLINE_MS_RANGE, DEFAULT_DEADLINE_MS, DEFAULT_MAX_WITNESS_BYTES, ROSTER_NODES_MAX,
         UPLINK_MBIT_MAX, WITNESS_MIB_MAX,

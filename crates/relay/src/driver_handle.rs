@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use tokio::sync::mpsc;
 use witness_commitment::PublicKey;
+use witness_protocol::wire::ProbedConnection;
 use witness_transport::Connection;
 
 use crate::engine_handle::EngineHandle;
@@ -21,6 +22,8 @@ pub(crate) enum Command {
     },
     /// Answered with the remote address of each peer's connection.
     ListAddresses(tokio::sync::oneshot::Sender<BTreeMap<PublicKey, std::net::SocketAddr>>),
+    /// Answered with the state of the identity's connection, if it has one.
+    DescribeConnection(PublicKey, tokio::sync::oneshot::Sender<Option<ProbedConnection>>),
     /// Answered when every record that the core has emitted so far is on disk.
     SyncRecords(SyncRequest),
     Stop,

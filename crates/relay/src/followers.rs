@@ -52,12 +52,9 @@ pub(crate) fn list_roster_warnings(
     warnings
 }
 
-/// Returns the warnings of a running relay.
+/// Returns the warnings that only a running relay has.
 pub(crate) fn list_warnings(network: &NetworkConfig, node: &RelayNode) -> Vec<String> {
-    let (config, report) = (node.get_config(), node.describe_followers());
-    let (has_producer, roster) =
-        (!config.producers.is_empty(), node.get_roster().map(AsRef::as_ref));
-    let mut warnings = list_roster_warnings(network, &config.identity, has_producer, roster);
+    let (report, mut warnings) = (node.describe_followers(), Vec::new());
     if !network.upstream_peers.is_empty() && report.upstream_peer_count == 0 {
         warnings.push(
             "no upstream peer has admitted this gateway: each needs its identity in \

@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::fs;
 use std::ops::RangeInclusive;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +15,7 @@ use procfs::{CurrentSI, KernelStats};
 use rustix::time::{ClockId, clock_gettime};
 use witness_protocol::{HostUsage, Timestamp};
 
+use crate::cgroups::{list_cgroup_directories, read_cpu_quota};
 use crate::engine_handle::Clock;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
@@ -34,7 +35,8 @@ impl HostSamples {
             else {
                 return tracing::debug!("/proc is not readable, so timelines have no host usage");
             };
-            let cgroup = find_limited_cgroup(&event_loop);
+            let mut cgroups = list_cgroup_directories("cpu").into_iter().flatten();
+            let cgroup = cgroups.find(|directory| read_cpu_quota(directory).is_some());
             while let Some(samples) = samples.upgrade() {
                 if let Some(totals) = read_totals(&event_loop, cgroup.as_deref()) {
                     samples.add_sample(clock.get_time(), totals);
@@ -85,28 +87,6 @@ fn read_totals(event_loop: &Process, cgroup: Option<&Path>) -> Option<HostUsage>
         run_queue_us: schedstat.as_ref().map(|it| it.run_delay / 1000),
         steal_us: kernel.total.steal_ms()? * 1000 / kernel.cpu_time.len().max(1) as u64,
         throttled_us: cpu_stat.as_deref().and_then(parse_throttled_us),
-    })
-}
-
-/// Returns the directory of the innermost cgroup of `process` that has a CPU quota.
-fn find_limited_cgroup(process: &Process) -> Option<PathBuf> {
-    let (cgroups, mounts) = (process.cgroups().ok()?, process.mountinfo().ok()?);
-    cgroups.0.iter().find_map(|cgroup| {
-        let is_version_1 = cgroup.controllers.iter().any(|name| name == "cpu");
-        let mount = mounts.iter().find(|mount| match mount.fs_type.as_str() {
-            "cgroup" => is_version_1 && mount.super_options.contains_key("cpu"),
-            fs_type => fs_type == "cgroup2" && cgroup.hierarchy == 0,
-        })?;
-        let path = Path::new(&cgroup.pathname).strip_prefix(&mount.root).ok()?;
-        path.ancestors().map(|path| mount.mount_point.join(path)).find(|it| has_cpu_quota(it))
-    })
-}
-
-/// Without a quota, version 2 has "max" and version 1 has "-1".
-fn has_cpu_quota(directory: &Path) -> bool {
-    ["cpu.max", "cpu.cfs_quota_us"].iter().any(|name| {
-        let text = fs::read_to_string(directory.join(name));
-        text.is_ok_and(|text| text.starts_with(|it: char| it.is_ascii_digit()))
     })
 }
 

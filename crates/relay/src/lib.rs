@@ -2,11 +2,12 @@
 
 mod address;
 mod api;
+mod cgroups;
 pub mod config;
-pub mod config_warnings;
 mod connector_host;
 mod data_directory;
 pub mod delay_cause;
+pub mod doctor;
 mod driver;
 mod driver_handle;
 mod engine_handle;

@@ -37,8 +37,8 @@ use witness_transport::{Connector, Session};
 
 use crate::api;
 use crate::config::{Config, ConfigFiles};
-use crate::config_warnings::list_start_warnings;
 use crate::connector_host::{RelayConnectorHost, create_endpoint};
+use crate::doctor::{check_host, list_problems};
 use crate::driver::Driver;
 use crate::driver_handle::{Command, DriverHandle};
 use crate::engine_handle::{Clock, EngineHandle};
@@ -248,7 +248,7 @@ fn open_relay(
     let signers = Signers::start(config, &files.identity_key, signing_records)?;
 
     let endpoint = create_endpoint(config, &files, stored.rosters.get_latest().map(Arc::as_ref))?;
-    let mut start_warnings = list_start_warnings(config, &endpoint);
+    let mut start_warnings = list_problems(check_host(config, &endpoint));
     start_warnings.extend(record_store.damaged_path.as_ref().map(|path| {
         format!("the commitment store was damaged and is now {}: check the disk", path.display())
     }));
@@ -295,6 +295,7 @@ fn open_relay(
         network_config: config.network.clone(),
         start_warnings,
     });
+    relay.list_setting_warnings().iter().for_each(|warning| warn!("{warning}"));
     Ok((relay.clone(), Driver::new(relay, poll, commands), record_store))
 }
 

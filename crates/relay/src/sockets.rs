@@ -46,7 +46,7 @@ impl Config {
 }
 
 /// Binds `address` without listening, which does not keep a starting relay from it.
-fn probe_address(address: SocketAddr) -> io::Result<SocketAddr> {
+pub(crate) fn probe_address(address: SocketAddr) -> io::Result<SocketAddr> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     socket.set_reuse_address(true)?;
     match socket.bind(&address.into()) {
@@ -56,13 +56,13 @@ fn probe_address(address: SocketAddr) -> io::Result<SocketAddr> {
 }
 
 /// Returns whether a listener on `address` also takes `other`. One on `[::]` takes IPv4 too.
-fn is_covering(address: SocketAddr, other: SocketAddr) -> bool {
+pub(crate) fn is_covering(address: SocketAddr, other: SocketAddr) -> bool {
     let (host, other_host) = (address.ip().to_canonical(), other.ip().to_canonical());
     let is_wildcard = host.is_unspecified() && (host.is_ipv6() || other_host.is_ipv4());
     address.port() != 0 && address.port() == other.port() && (is_wildcard || host == other_host)
 }
 
-fn bind_first_address<T>(
+pub(crate) fn bind_first_address<T>(
     key: &str,
     address: &Address,
     bind: impl Fn(SocketAddr) -> io::Result<T>,

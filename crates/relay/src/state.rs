@@ -7,6 +7,7 @@ use witness_transport::Connector;
 
 use crate::config::NetworkConfig;
 use crate::connector_host::RelayConnectorHost;
+use crate::doctor::{NodeSettings, list_problems};
 use crate::driver_handle::DriverHandle;
 use crate::engine_handle::EngineHandle;
 use crate::event_log::EventLog;
@@ -31,4 +32,17 @@ pub(crate) struct Relay {
     pub(crate) host_samples: Arc<HostSamples>,
     /// The warnings that hold for the whole run.
     pub(crate) start_warnings: Vec<String>,
+}
+
+impl Relay {
+    /// Returns the warnings about the configuration that depend on the latest roster.
+    pub(crate) fn list_setting_warnings(&self) -> Vec<String> {
+        let (identity, has_producer_key, roster) = self.engine.query_node(|node| {
+            let config = node.get_config();
+            (config.identity, !config.producers.is_empty(), node.get_roster().cloned())
+        });
+        let (network, latest_roster) = (&self.network_config, roster.as_deref());
+        let settings = NodeSettings { network, identity, has_producer_key, latest_roster };
+        list_problems(settings.check_settings())
+    }
 }

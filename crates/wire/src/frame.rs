@@ -68,6 +68,9 @@ define_frames! {
     104 => QueryRefusal,
     105 => SummaryRequest,
     106 => Summary,
+    112 => ProbeRequest,
+    113 => ProbeReply,
+    114 => PaddingRefusal,
 }
 
 /// Returns the length of the encoded frame, prefix included.

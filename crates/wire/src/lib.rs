@@ -13,6 +13,7 @@ mod frame;
 mod history;
 mod lookup;
 mod message;
+mod probe;
 mod query;
 mod roster;
 mod scheme;
@@ -27,6 +28,7 @@ pub use frame::{decode_frame_len, decode_message, encode_message, get_frame_len}
 pub use history::*;
 pub use lookup::{LookupReply, LookupRequest};
 pub use message::*;
+pub use probe::*;
 pub use query::*;
 pub use roster::*;
 pub use scheme::{Blake3Chunks, ChunkScheme};

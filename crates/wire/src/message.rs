@@ -47,6 +47,10 @@ pub enum Message<R> {
     QueryRefusal(crate::QueryRefusal),
     SummaryRequest(crate::SummaryRequest),
     Summary(Box<crate::SignedSummary>),
+    /// Of [`Extensions::PROBE`].
+    ProbeRequest(crate::ProbeRequest),
+    ProbeReply(Box<crate::ProbeReply>),
+    PaddingRefusal(crate::PaddingRefusal),
     /// Of [`Extensions::HISTORY`].
     HoldingsRequest(crate::HoldingsRequest),
     HoldingsReply(crate::HoldingsReply),
@@ -85,6 +89,8 @@ impl Extensions {
     pub const SEGMENT: Self = Self(1 << 5);
     /// An origin can ask a peer to send it no offers.
     pub const STANDBY: Self = Self(1 << 6);
+    /// The probes of `doctor`. Only the `Hello` of a query session lists it.
+    pub const PROBE: Self = Self(1 << 9);
     /// Lists of the heights at which a peer holds witnesses.
     pub const HISTORY: Self = Self(1 << 10);
     const NAMES: &[(Self, &str)] = &[

@@ -136,6 +136,28 @@ fn generate_commitment_message() -> impl Strategy<Value = RawMessage> {
     ]
 }
 
+fn generate_probe_reply() -> impl Strategy<Value = ProbeReply> {
+    let connection = any::<(u64, u64, Option<String>, u64, Option<String>)>().prop_map(
+        |(age_ms, idle_ms, source, duplicate_count, duplicate_source)| ProbedConnection {
+            age_ms,
+            idle_ms,
+            source,
+            duplicate_count,
+            duplicate_source,
+        },
+    );
+    let dial = any::<(String, Option<String>)>()
+        .prop_map(|(address, error)| ProbedDial { address, error });
+    (any::<(u64, u32)>(), proptest::option::of(connection), proptest::option::of(dial)).prop_map(
+        |((unix_time_us, uplink_mbit), connection, dial)| ProbeReply {
+            unix_time_us,
+            uplink_mbit,
+            connection,
+            dial,
+        },
+    )
+}
+
 fn generate_query_message() -> impl Strategy<Value = RawMessage> {
     let summary =
         (generate_bytes(), any::<([u8; 32], [u8; 64])>()).prop_map(|(content, (key, bytes))| {
@@ -149,6 +171,9 @@ fn generate_query_message() -> impl Strategy<Value = RawMessage> {
         vec(generate_block(), 0..4)
             .prop_map(|blocks| Message::SummaryRequest(SummaryRequest { blocks })),
         summary,
+        any::<bool>().prop_map(|needs_dial| Message::ProbeRequest(ProbeRequest { needs_dial })),
+        any::<bool>().prop_map(|is_final| Message::PaddingRefusal(PaddingRefusal { is_final })),
+        generate_probe_reply().prop_map(|reply| Message::ProbeReply(Box::new(reply))),
     ]
 }
 

@@ -14,6 +14,13 @@ impl<S: ChunkScheme> Node<S> {
             || self.config.private_peers.contains(identity)
     }
 
+    /// Returns the configured, announced or listed address at which this node would dial `identity`.
+    /// A private peer has none.
+    pub fn find_peer_address(&self, identity: &PublicKey) -> Option<String> {
+        let address = self.peers.find_address(identity);
+        address.filter(|_| !self.config.private_peers.contains(identity)).map(str::to_owned)
+    }
+
     /// Returns the roster that applies to the next block.
     pub fn get_active_roster(&self) -> Option<&Arc<Roster>> {
         self.peers.get_rosters().get_active()

@@ -19,7 +19,7 @@ use witness_protocol::{
 use super::extract::{Path, Query};
 use super::signing_status::find_record_refusal;
 use super::{Api, ApiError, ApiState, Cause, run_blocking};
-use crate::config_warnings::{check_membership, describe_small_segments};
+use crate::doctor::describe_small_segments;
 use crate::driver_handle::Command;
 use crate::engine_handle::RelayNode;
 use crate::followers;
@@ -189,10 +189,7 @@ pub(super) async fn get_status(State(api): ApiState) -> Json<Status> {
 
 fn list_warnings(api: &Api, status: &NodeStatus, refusal: Option<String>) -> Vec<String> {
     let mut warnings = api.relay.start_warnings.clone();
-    warnings.extend(api.relay.engine.query_node(|node| {
-        let roster = node.get_roster().map(Arc::as_ref);
-        check_membership(&api.relay.network_config, &node.get_config().identity, roster)
-    }));
+    warnings.extend(api.relay.list_setting_warnings());
     warnings.extend(
         api.relay
             .engine

@@ -2,6 +2,7 @@
 
 mod chain;
 mod connection;
+mod doctor;
 mod evidence;
 mod history;
 mod init;
@@ -34,7 +35,9 @@ Exit codes:
   2  invalid usage
   3  the relay is unreachable or did not respond
   4  not available, or the relay is not ready (HTTP 404 or 503)
-  5  the relay refused the request (any other HTTP error)";
+  5  the relay refused the request (any other HTTP error)
+  6  doctor: the host is not fit
+  7  doctor: no check has failed, but one could not run";
 
 /// Delivers verified block witnesses to stateless validators
 #[derive(Parser)]
@@ -47,6 +50,8 @@ enum Command {
     /// Check or print the configuration
     #[command(subcommand)]
     Config(node::ConfigCommand),
+    /// Check whether this host is fit to run the relay, which may be stopped or running
+    Doctor(doctor::DoctorArguments),
     /// Create or show a key, or move its signing record
     #[command(subcommand)]
     Key(key::KeyCommand),
@@ -120,6 +125,8 @@ pub fn run_command_line() -> ExitCode {
     }
     ExitCode::from(match error.downcast_ref() {
         _ if error.is::<timeline::MissingTimeline>() => 4,
+        _ if error.downcast_ref() == Some(&doctor::VerdictError::Unfit) => 6,
+        _ if error.is::<doctor::VerdictError>() => 7,
         Some(Error::Connection(_) | Error::Timeout(_)) => 3,
         Some(Error::Api { status: 404 | 503, .. }) => 4,
         Some(Error::Api { .. }) => 5,
@@ -132,6 +139,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Init(arguments) => init::create_node_directory(arguments),
         Command::Run(arguments) => node::run_node(arguments),
         Command::Config(command) => node::run_config_command(command),
+        Command::Doctor(arguments) => doctor::run_doctor(arguments),
         Command::Key(command) => key::run_key_command(command),
         Command::Signer(command) => signer::run_signer_command(command),
         Command::Publish(arguments) => block_on(transfer::publish_witness(arguments)),

@@ -1,12 +1,11 @@
 //! `run`, `config check` and `config show`, which share the overrides of the configuration.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use witness_relay::Config;
 use witness_relay::config::{Address, LogFormat};
-use witness_relay::config_warnings::list_config_warnings;
-use witness_relay::keys::check_token_file;
+use witness_relay::doctor::{Doctor, list_problems};
 use witness_relay::logging::initialize_logging;
 
 use super::connection::DEFAULT_CONFIG_FILE;
@@ -14,7 +13,7 @@ use super::output::{format_table, print_line};
 
 #[derive(clap::Subcommand)]
 pub enum ConfigCommand {
-    /// Validate the configuration, the files that it names, and the kernel's settings
+    /// Validate the configuration, the files that it names, the kernel's settings and the process's limits
     Check {
         #[command(flatten)]
         arguments: NodeArguments,
@@ -58,7 +57,7 @@ pub struct NodeArguments {
 }
 
 impl NodeArguments {
-    fn load_config(&self) -> Result<Config> {
+    pub fn load_config(&self) -> Result<Config> {
         let overrides = self.clone();
         Config::load_with_overrides(&self.config, |config| {
             set_if_some(&mut config.data_directory, overrides.data_directory);
@@ -97,14 +96,8 @@ pub fn run_config_command(command: ConfigCommand) -> Result<()> {
 }
 
 fn check_config(config: &Config, is_strict: bool) -> Result<()> {
-    let files = config.read_files()?;
-    let stored_roster = config.check_storage(&files)?;
-    config.check_listen_addresses()?;
-    // A start creates `data_directory` before the token file.
-    let is_created = |path: &Path| !path.exists() && config.data_directory.starts_with(path);
-    if !config.api.token_file.parent().is_some_and(|it| it != "" && is_created(it)) {
-        check_token_file(&config.api.token_file).context("api.token_file")?;
-    }
+    let doctor = Doctor::new(config)?;
+    let (files, roster) = (&doctor.files, doctor.latest_roster.as_deref());
     let identity = files.identity_key.get_public_key();
     let network = &config.network;
     let mut rows =
@@ -119,16 +112,12 @@ fn check_config(config: &Config, is_strict: bool) -> Result<()> {
     rows.extend(network.peers.iter().map(|peer| ("peer", peer.clone().into())));
     rows.extend(network.upstream_peers.iter().map(|peer| ("upstream peer", peer.clone().into())));
     rows.extend(network.private_peers.iter().map(|peer| ("private peer", peer.to_string())));
-    let rosters = files.roster.iter().chain(stored_roster.as_deref());
-    let roster = rosters.max_by_key(|roster| roster.version);
     rows.extend(
         roster.map(|it| ("roster", format!("version {}, {} nodes", it.version, it.nodes.len()))),
     );
     let report = config.describe_retention(&identity, roster)?;
     rows.extend([("retention", report.retention), ("disk space", report.disk_space)]);
-    let mut warnings = list_config_warnings(config, &files, roster)?;
-    warnings.extend(report.warning);
-    warnings.extend(config.get_key_config().list_missing_records()?);
+    let warnings = list_problems(doctor.check_offline()?);
     let has_warnings = !warnings.is_empty();
     rows.extend(warnings.into_iter().map(|warning| ("warning", warning)));
     print_line(format_table(&[], rows.into_iter().map(|(name, value)| [name.to_owned(), value])))?;

@@ -10,7 +10,7 @@ use witness_transport::warn_about_peer;
 
 use super::Driver;
 use crate::api::describe_commitment;
-use crate::config_warnings::describe_small_segments;
+use crate::doctor::describe_small_segments;
 use crate::waiters::Interest;
 
 /// Actions in one round beyond those already queued, so that a long transfer to a fast peer does

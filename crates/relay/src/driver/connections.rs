@@ -1,10 +1,12 @@
 //! The driver's connections: it starts their jobs, and passes the results to the core.
 
 use std::io;
+use std::net::IpAddr;
 use std::time::{Duration, Instant};
 
 use tracing::debug;
 use witness_commitment::{PublicKey, RawChunk};
+use witness_protocol::wire::ProbedConnection;
 use witness_protocol::{Blake3Chunks, CloseReason, ConnectionId, Event, Message, Timestamp};
 use witness_transport::{Connection, FinishedWrite, Source, warn_about_peer};
 
@@ -30,6 +32,9 @@ pub(super) struct Peer {
     paused_until: Timestamp,
     /// The core was sent `SendBlocked` and not yet `SendUnblocked`.
     is_send_blocked: bool,
+    /// The connections that were refused in favor of this one, and the source of the latest.
+    duplicate_count: u64,
+    duplicate_source: Option<IpAddr>,
 }
 
 impl Peer {
@@ -80,6 +85,8 @@ impl Driver {
             has_sent_frame: false,
             paused_until: 0,
             is_send_blocked: false,
+            duplicate_count: 0,
+            duplicate_source: None,
         };
         self.peers.insert(id, peer);
         self.active_ids.insert(id);
@@ -134,6 +141,17 @@ impl Driver {
         if let Some(sample) = peer.and_then(|peer| peer.connection.sample_socket(is_forced)) {
             self.handle_event(Event::SocketSampled { connection: id, sample });
         }
+    }
+
+    pub(super) fn describe_connection(&mut self, identity: PublicKey) -> Option<ProbedConnection> {
+        let peer = self.peers.values_mut().find(|peer| peer.identity == identity)?;
+        Some(ProbedConnection {
+            age_ms: peer.connected_at.elapsed().as_millis() as u64,
+            idle_ms: peer.connection.sample_socket(true)?.receive_idle_us / 1000,
+            source: get_source(&peer.connection).map(|source| source.to_string()),
+            duplicate_count: peer.duplicate_count,
+            duplicate_source: peer.duplicate_source.map(|source| source.to_string()),
+        })
     }
 
     pub(super) fn send_message(&mut self, id: ConnectionId, message: &Message<RawChunk>) {
@@ -253,6 +271,12 @@ impl Driver {
         let Some(peer) = self.peers.remove(&id) else { return };
         self.report_unframed_bytes(&peer);
         let Peer { identity, connection, .. } = peer;
+        if reason == CloseReason::Duplicate
+            && let Some(original) = self.peers.values_mut().find(|it| it.identity == identity)
+        {
+            original.duplicate_count += 1;
+            original.duplicate_source = get_source(&connection);
+        }
         if matches!(reason, CloseReason::Replaced | CloseReason::IdleTimeout) {
             let _ = connection.reset_on_close();
         }
@@ -297,6 +321,10 @@ impl Driver {
             self.handle_event(Event::BytesDiscarded { identity: peer.identity, len });
         }
     }
+}
+
+fn get_source(connection: &Connection) -> Option<IpAddr> {
+    Some(connection.get_peer_address().ok()?.ip().to_canonical())
 }
 
 /// The connection ends either way; queued frames go out only if the socket has room.

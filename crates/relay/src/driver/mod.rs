@@ -92,6 +92,9 @@ impl Driver {
                         });
                         _ = reply.send(addresses.collect());
                     }
+                    Command::DescribeConnection(identity, reply) => {
+                        _ = reply.send(self.describe_connection(identity));
+                    }
                     Command::SyncRecords(request) => sync_requests.push(request),
                     Command::Stop => {
                         // An API call may have left records in the core since the last round.

@@ -3,6 +3,7 @@
 //! The handshake negotiates them, so they never reach the core or its event loop. They take no
 //! peer's slot, are charged to no budget, and cannot cause a penalty.
 
+pub(crate) mod probe;
 pub mod summary;
 
 use std::collections::HashMap;
@@ -10,6 +11,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::mpsc;
 use tracing::debug;
@@ -19,12 +21,14 @@ use witness_protocol::Message;
 use witness_protocol::wire::{Extensions, Hello, QueryRefusal};
 use witness_transport::{Endpoint, HandshakeError, Session, SocketPool, get_pool_capacity};
 
+use self::probe::PaddingLimiter;
 use crate::api::ApiHandle;
 use crate::state::Relay;
 
 /// Sessions between their handshake and their admission. A further one is closed.
 pub(crate) const QUEUED_SESSIONS_MAX: usize = 256;
-const SESSION_TIMEOUT: Duration = Duration::from_secs(10);
+/// It covers the measurement of a link in both directions, which waits for gaps between blocks.
+const SESSION_TIMEOUT: Duration = Duration::from_secs(25);
 
 /// One identity gets 12 sessions at once, and then one in each `SESSION_INTERVAL_S`.
 type SessionAllowance = TokenBucket<{ 11 * SESSION_INTERVAL_S }, 1>;
@@ -65,6 +69,7 @@ pub(crate) async fn serve_queries(
 ) {
     let mut limiter = SessionLimiter::default();
     let open_sessions = Arc::new(SocketPool::new(get_pool_capacity));
+    let padding_limiter = Arc::<Mutex<PaddingLimiter>>::default();
     while let Some(session) = sessions.recv().await {
         let identity = session.identity;
         let admission = match relay.engine.query_node(|node| node.is_known_identity(&identity)) {
@@ -72,8 +77,9 @@ pub(crate) async fn serve_queries(
             false => Err(QueryRefusal::NotAdmitted),
         };
         let (relay, api, open_sessions) = (relay.clone(), api.clone(), open_sessions.clone());
+        let padding_limiter = padding_limiter.clone();
         tokio::spawn(async move {
-            let answer = serve_query(session, admission, &relay, &api);
+            let answer = serve_query(session, admission, &relay, &api, &padding_limiter);
             let answer = tokio::time::timeout(SESSION_TIMEOUT, answer);
             let result = open_sessions.run_in_slot(identity, answer).await;
             debug!(%identity, ?admission, ?result, "query session ended");
@@ -86,16 +92,21 @@ async fn serve_query(
     admission: Result<(), QueryRefusal>,
     relay: &Relay,
     api: &ApiHandle,
+    padding_limiter: &Mutex<PaddingLimiter>,
 ) -> io::Result<()> {
     if let Err(refusal) = admission {
         return session.send_message(&Message::QueryRefusal(refusal)).await;
     }
-    let hello = Hello { extensions: Extensions::SUPPORTED, release: crate::RELEASE.to_owned() };
+    let extensions = Extensions(Extensions::SUPPORTED.0 | Extensions::PROBE.0);
+    let hello = Hello { extensions, release: crate::RELEASE.to_owned() };
     session.send_message(&Message::Hello(Box::new(hello))).await?;
     match session.receive_message().await? {
         Message::SummaryRequest(request) => {
             let reply = summary::create_own_summary(relay, api, &request.blocks).signed;
             session.send_message(&Message::Summary(Box::new(reply))).await?;
+        }
+        Message::ProbeRequest(request) => {
+            probe::serve_probe(&mut session, request, relay, padding_limiter).await?;
         }
         _ => return Err(io::Error::other("the first frame is no known request")),
     }

@@ -1,13 +1,13 @@
 //! Opening everything that a relay has on disk, and checking beforehand that this will succeed.
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
 use tracing::warn;
 use witness_body_store::{BodyCache, CacheLimits, measure_bodies};
-use witness_protocol::{Roster, StoredState};
+use witness_protocol::{StoredRosters, StoredState};
 
 use super::database::check_space;
 use super::migration::migrate_reset_files;
@@ -16,7 +16,7 @@ use super::recovery::{list_missing_own_ids, reconcile_published_bodies, restore_
 use super::{KeyConfig, RecordQueue, RecordStore, SigningRecords};
 use crate::config::{Config, ConfigFiles, StorageConfig};
 use crate::data_directory::{format_chain_digest, write_chain_marker};
-use crate::files::check_writable_directory;
+use crate::files::{check_writable_directory, has_other_lock};
 
 pub(crate) struct Storage {
     pub(crate) record_store: RecordStore,
@@ -90,8 +90,8 @@ impl Storage {
 
 impl Config {
     /// Fails if a relay could not open its stores. Changes nothing on disk, and passes while the
-    /// relay runs. Returns the stored roster with the highest version.
-    pub fn check_storage(&self, files: &ConfigFiles) -> Result<Option<Arc<Roster>>> {
+    /// relay runs. Returns the stored rosters.
+    pub fn check_storage(&self, files: &ConfigFiles) -> Result<StoredRosters> {
         let check_copy = |path: &Path| {
             let result =
                 check_space(path).with_context(|| format!("cannot rewrite {}", path.display()));
@@ -108,7 +108,13 @@ impl Config {
         for (path, _) in self.get_key_config().check_records()? {
             check_copy(&path)?;
         }
-        Ok(stored.rosters.get_latest().cloned())
+        Ok(stored.rosters)
+    }
+
+    /// Returns true while a relay has the commitment store open. It takes no lock.
+    pub(crate) fn is_storage_in_use(&self) -> bool {
+        let file = File::open(self.data_directory.join(FILE_NAME));
+        file.and_then(|file| has_other_lock(&file, 0, 0)).unwrap_or(false)
     }
 
     /// Returns the settings that locate the producer keys and their signing records.

@@ -172,13 +172,16 @@ fn config_check_names_each_likely_mistake_and_fails_only_if_strict() {
     // The result depends on this machine's kernel settings and limits, and on nothing else.
     let output = expect_success(&mut build_command(&directory, "config check"));
     let warnings: Vec<_> = output.lines().filter(|line| line.starts_with("warning")).collect();
-    let is_about_host = |line: &&str| line.contains(" net.") || line.contains("open files");
+    let is_about_host = |line: &&str| {
+        [" net.", "open files", "CPU", "memory limit"].iter().any(|it| line.contains(it))
+    };
     assert!(warnings.iter().all(is_about_host), "{output}");
     let strict = build_command(&directory, "config check --strict").output().unwrap();
     assert_eq!(strict.status.success(), warnings.is_empty(), "{output}");
     for (added_text, expected_message) in [
         (with_peer.replace("a:1", "0.0.0.0:7400"), "has the address 0.0.0.0:7400"),
         (with_peer.replace("a:1'", &format!("a:1', '{other}@A:1'")), "the same address A:1"),
+        (format!("{with_peer}[storage]\nmemory_cache_mib = 4000000000"), "the memory limit is"),
         (format!("{with_peer}uplink_mbit = 1000000000"), "uplink_mbit is 1000000000"),
         (format!("producer_key_files = ['open.key']\n{with_peer}"), "open.key is world-readable"),
     ] {
@@ -189,5 +192,29 @@ fn config_check_names_each_likely_mistake_and_fails_only_if_strict() {
         let output = expect_success(&mut build_command(&directory, "config check"));
         assert!(output.contains(expected_message), "{output}");
         expect_failure(&mut build_command(&directory, "config check --strict"), 1, "has warnings");
+    }
+}
+
+#[test]
+fn config_check_warns_if_uplink_mbit_is_too_low_for_own_blocks() {
+    let producer = "producer_key_files = ['producer.key']\n[network]\n";
+    for (added_text, expected_mbit) in [
+        (format!("{producer}uplink_mbit = 474"), Some(475)),
+        (format!("{producer}uplink_mbit = 475"), None),
+        (format!("{producer}deadline_ms = 500"), Some(1423)),
+        (format!("{producer}uplink_mbit = 100\nmax_witness_mib = 8"), None),
+        ("[network]\nuplink_mbit = 100".to_owned(), None),
+        // A sentry sends its private producer's witnesses, at the rate of its roster entry.
+        ("[network]\nroster_file = 'roster.toml'".to_owned(), Some(475)),
+    ] {
+        let directory = create_node(&format!("{REQUIRED_KEYS}{added_text}"));
+        let key = expect_success(&mut build_command(&directory, "key generate producer.key"));
+        let identity = expect_success(&mut build_command(&directory, "key show identity.key"));
+        let entry_end = format!("= 100\nproducers = ['{}']", key.trim());
+        let roster = format_roster(identity.trim()).replace("= 1000", &entry_end);
+        fs::write(directory.path().join("roster.toml"), roster).unwrap();
+        let output = expect_success(&mut build_command(&directory, "config check"));
+        let advice = output.split_once("declare at least ").and_then(|it| it.1.split_once(' '));
+        assert_eq!(advice.map(|it| it.0.parse().unwrap()), expected_mbit, "{added_text}: {output}");
     }
 }

@@ -20,6 +20,7 @@ mod memory;
 mod migration;
 mod own_bodies;
 mod panics;
+mod probes;
 mod promises;
 mod readers;
 mod releases;

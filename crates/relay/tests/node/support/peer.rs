@@ -16,7 +16,7 @@ use super::{TIMEOUT, TestNode, get_chain_id};
 
 pub struct TestPeer {
     pub identity: PublicKey,
-    endpoint: Endpoint,
+    pub endpoint: Endpoint,
 }
 
 pub struct PeerConnection(pub Session);
