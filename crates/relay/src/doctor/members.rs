@@ -188,12 +188,13 @@ impl Survey {
     }
 
     /// Looks for a working connection of this identity that is not the local relay's, and for
-    /// continuing dials that a member refuses as duplicates.
-    pub(super) async fn check_identity(&self, endpoint: &Endpoint, relay: &LocalRelay) -> Finding {
-        let own_peers = match relay.list_connected_peers().await {
-            Ok(own_peers) => own_peers,
-            Err(reason) => return Check::Identity.report(Skipped, reason),
-        };
+    /// continuing dials that a member refuses as duplicates. An error says why it cannot.
+    pub(super) async fn check_identity(
+        &self,
+        endpoint: &Endpoint,
+        relay: &LocalRelay,
+    ) -> Result<Finding, String> {
+        let mut own_peers = relay.list_connected_peers().await?;
         let listed_at = Instant::now();
         let (mut suspects, mut duplicate_counts) = (Vec::new(), BTreeMap::new());
         for Answer { member, reply, .. } in &self.answers {
@@ -209,6 +210,8 @@ impl Survey {
             sleep(CONFIRMATION_DELAY).await;
         }
         let age_min_ms = listed_at.elapsed().as_millis() as u64;
+        // A member can complete a handshake before the local relay does.
+        own_peers.extend(relay.list_connected_peers().await?);
         let second = Self::ask_members(endpoint, &suspects).await;
         let sources = second.answers.iter().filter_map(|Answer { member, reply, .. }| {
             let connection = reply.connection.as_ref().filter(|it| it.age_ms >= age_min_ms)?;
@@ -223,10 +226,10 @@ impl Survey {
         let members = format_members(self.answers.len());
         let Some((member, source)) = sources.first() else {
             return if second.answers.is_empty() && !suspects.is_empty() {
-                Check::Identity.report(Skipped, second.explain_missing_answers())
+                Err(second.explain_missing_answers())
             } else {
                 let message = format!("no second process is seen by {members}");
-                Check::Identity.report(Passed, message)
+                Ok(Check::Identity.report(Passed, message))
             };
         };
         let message = format!(
@@ -236,6 +239,6 @@ impl Survey {
             member.address,
             source.as_deref().unwrap_or("an undisclosed address"),
         );
-        Check::Identity.report(Failed, message)
+        Ok(Check::Identity.report(Failed, message))
     }
 }

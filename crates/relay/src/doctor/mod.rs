@@ -122,7 +122,9 @@ impl<'a> Doctor<'a> {
             findings.extend(checks.map(|it| it.report(Skipped, survey.explain_missing_answers())));
             return findings;
         }
-        findings.extend([survey.check_identity(endpoint, relay).await, survey.check_clock()]);
+        let identity = survey.check_identity(endpoint, relay).await;
+        findings.push(identity.unwrap_or_else(|reason| Identity.report(Skipped, reason)));
+        findings.push(survey.check_clock());
         let [address, packets] =
             paths::check_paths(endpoint, network, relay, &survey.answers).await;
         if packets.outcome == Failed {
