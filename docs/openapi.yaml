@@ -420,6 +420,28 @@ paths:
               schema: { type: array, items: { $ref: "#/components/schemas/Timeline" } }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/network/report:
+    post:
+      operationId: createNetworkReport
+      summary: Query every roster member about the recent blocks
+      description: It takes up to 6 s, and 2 to 4 s more for each 1,000 members. network-report.md explains the figures.
+      parameters:
+        - name: block_count
+          in: query
+          description: Members times blocks must not exceed 200,000.
+          schema: { type: integer, minimum: 1, maximum: 64, default: 10 }
+        - name: last_height
+          in: query
+          description: The highest height of the report. The default is the chain's tip.
+          schema: { $ref: "#/components/schemas/Unsigned" }
+      responses:
+        "200":
+          description: The report.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/NetworkReport" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/events:
     get:
       operationId: followEvents
@@ -819,6 +841,107 @@ components:
           type: object
           additionalProperties: { $ref: "#/components/schemas/Unsigned" }
 
+    NetworkReport:
+      description: A field that ends in _at is in microseconds since the Unix epoch, on this relay's clock. A null time is infinite.
+      type: object
+      required: [chain_id, reported_by, created_at, roster_version, deadline_us, findings, blocks, regions, accusations, members]
+      properties:
+        chain_id: { type: string }
+        reported_by: { $ref: "#/components/schemas/Hex32" }
+        created_at: { $ref: "#/components/schemas/Unsigned" }
+        roster_version: { $ref: "#/components/schemas/Unsigned" }
+        deadline_us: { $ref: "#/components/schemas/Unsigned" }
+        findings:
+          type: array
+          items:
+            type: object
+            required: [kind, subject, heights, cause, description]
+            properties:
+              kind: { enum: [producer, network, announcement, region, host] }
+              subject: { type: string, description: "A producer key for the first two kinds, else a member's identity or a region." }
+              heights: { type: array, items: { $ref: "#/components/schemas/Unsigned" } }
+              cause: { type: [string, "null"], description: What the late members most often waited for. }
+              description: { type: string }
+        blocks:
+          description: In ascending order.
+          type: array
+          items:
+            type: object
+            required: [height, block_hash, producer, witness_len, started_at, two_thirds, last, slowest, on_time_count, late_count, missing_count]
+            properties:
+              height: { $ref: "#/components/schemas/Unsigned" }
+              block_hash: { $ref: "#/components/schemas/Hex32" }
+              producer: { $ref: "#/components/schemas/Producer" }
+              witness_len: { $ref: "#/components/schemas/OptionalUnsigned", description: Null if this relay has only the header. }
+              started_at: { $ref: "#/components/schemas/Unsigned", description: The origin of the block's times. }
+              two_thirds: { $ref: "#/components/schemas/MeasuredTime" }
+              last: { $ref: "#/components/schemas/MeasuredTime" }
+              slowest: { $ref: "#/components/schemas/MeasuredTime" }
+              on_time_count: { $ref: "#/components/schemas/Unsigned" }
+              late_count: { $ref: "#/components/schemas/Unsigned" }
+              missing_count: { $ref: "#/components/schemas/Unsigned", description: Members that have answered and lack the witness. }
+        regions:
+          type: array
+          items:
+            type: object
+            required: [region, member_count, answered_count, median_us, on_time_count]
+            properties:
+              region: { type: string }
+              member_count: { $ref: "#/components/schemas/Unsigned" }
+              answered_count: { $ref: "#/components/schemas/Unsigned" }
+              median_us: { $ref: "#/components/schemas/OptionalUnsigned", description: Over all members and blocks. }
+              on_time_count: { $ref: "#/components/schemas/Unsigned" }
+        accusations:
+          type: array
+          items:
+            type: object
+            required: [offender, kind, accusers]
+            properties:
+              offender: { type: string, description: An identity or a producer key. }
+              kind: { type: string, description: "A kind of evidence, or stall." }
+              accusers: { type: array, items: { $ref: "#/components/schemas/Hex32" } }
+        members: { type: array, items: { $ref: "#/components/schemas/MemberReport" } }
+    MeasuredTime:
+      type: [object, "null"]
+      required: [time_us, uncertainty_us]
+      properties:
+        time_us: { $ref: "#/components/schemas/Unsigned" }
+        uncertainty_us: { $ref: "#/components/schemas/Unsigned" }
+        identity: { $ref: "#/components/schemas/Hex32", description: Only in slowest. }
+    MemberReport:
+      type: object
+      required: [identity, name, region, address, status, error, answer]
+      properties:
+        identity: { $ref: "#/components/schemas/Hex32" }
+        name: { type: [string, "null"] }
+        region: { type: string }
+        address: { type: string }
+        status: { enum: [answered, unreachable, refused, invalid_reply, unsupported] }
+        error: { type: [string, "null"] }
+        answer:
+          type: [object, "null"]
+          required: [release, is_ready, clock_offset_us, clock_uncertainty_us, deliveries, signed_content, signature]
+          properties:
+            release: { type: string }
+            is_ready: { type: boolean }
+            clock_offset_us: { type: integer, description: How far its clock is ahead. The times are corrected for it. }
+            clock_uncertainty_us: { $ref: "#/components/schemas/Unsigned" }
+            signed_content: { type: string, description: "The summary of protocol.md, in hexadecimal." }
+            signature: { type: string }
+            deliveries:
+              description: One for each block. Times count from its started_at.
+              type: array
+              items:
+                type: object
+                required: [announced_us, completed_us, cause, cause_us, estimate_mbit, is_published_here, first_copy_sent_us]
+                properties:
+                  announced_us: { type: [integer, "null"] }
+                  completed_us: { $ref: "#/components/schemas/OptionalUnsigned" }
+                  cause: { type: [string, "null"], description: What the member waited for longest. }
+                  cause_us: { $ref: "#/components/schemas/OptionalUnsigned" }
+                  estimate_mbit: { $ref: "#/components/schemas/OptionalUnsigned", description: "The lowest estimate of the publisher's uplink, or of another member's downlink." }
+                  is_published_here: { type: boolean }
+                  first_copy_sent_us: { $ref: "#/components/schemas/OptionalUnsigned" }
     Timeline:
       description: A field that ends in _at is in microseconds since the Unix epoch, or null if the step has not happened.
       type: object
@@ -835,6 +958,15 @@ components:
         first_chunk_at: { $ref: "#/components/schemas/OptionalUnsigned" }
         completed_at: { $ref: "#/components/schemas/OptionalUnsigned" }
         first_copy_sent_at: { $ref: "#/components/schemas/OptionalUnsigned", description: When the producer had sent every chunk once. }
+        recipients:
+          description: The peers that got the producer's first copy. Empty at any other relay.
+          type: array
+          items:
+            type: object
+            required: [peer, completed_at]
+            properties:
+              peer: { $ref: "#/components/schemas/Hex32" }
+              completed_at: { $ref: "#/components/schemas/OptionalUnsigned", description: When its offer of the whole witness arrived. }
         activity:
           description: What the relay did while the transfer was open, until its last chunk or, at the producer, the end of the first copy.
           type: [object, "null"]

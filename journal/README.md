@@ -26,6 +26,7 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [io-threads](io-threads.md) | Reads and writes are jobs that move to other threads under load; the own TLS record layer stays |
 | [busy-hosts](busy-hosts.md) | The queue at each peer and the size of requests follow the request window |
 | [doctor](doctor.md) | A host is checked through query sessions, and its link with padding between blocks |
+| [network-report](network-report.md) | Members are asked on short connections outside the core, and every figure is an order statistic |
 | [wire-protocol-3](wire-protocol-3.md) | Permanent base frames, and extensions per connection |
 | [commitment](commitment.md) | A BLAKE3 root, with chunks that verify alone |
 | [commitment-store](commitment-store.md) | Readiness by majority, catch-up by digests, no guess of the tip or of finality |

@@ -159,6 +159,7 @@ def test_server_follows_the_document(network: Network) -> None:
     api.call(first, "forceReadiness", 503)
     api.call(first, "getStatus", 200)
     api.call(first, "getRoster", 404)
+    api.call(first, "createNetworkReport", 404)
     for relay in (first, second):
         api.call(relay, "putSchedule", 200, schedule)
         relay.wait_until_ready()
@@ -226,6 +227,7 @@ def test_server_follows_the_document(network: Network) -> None:
         == b"first"
     )
     assert api.call(observer, "listTimelines", 200)[0]["sources"]
+    assert api.call(observer, "createNetworkReport", 200, block_count=1)["blocks"]
     assert api.call(observer, "listPeers", 200)
     api.call(observer, "putFinalized", 200, {"height": 1})
     view = {**api.call(observer, "getChain", 200), "epoch": 1, "finalized_height": 0}

@@ -1,5 +1,6 @@
 """A rolling upgrade from `--previous-binary`, under load. `.ci/run upgrade` builds that binary."""
 
+import re
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -180,3 +181,16 @@ def test_rolling_upgrade_loses_no_block(
         status = relay.get_json("/v1/status")
         assert status["version"] != previous_version
         assert (status["counters"]["penalties"], relay.get_json("/v1/evidence")) == (0, [])
+
+
+def test_network_report_shows_the_previous_release_and_leaves_it_undisturbed(
+    network: Network, request: pytest.FixtureRequest
+) -> None:
+    reporter, previous = network.add_relays(2)
+    previous.binary = request.config.getoption("--previous-binary").resolve()
+    network.start()
+    for _ in range(3):
+        assert re.search(r"0\.4\.0 or earlier +1\n", reporter.run_cli("network", "report"))
+    status = previous.get_json("/v1/status")
+    assert (status["counters"]["penalties"], status["connected_peer_count"]) == (0, 1)
+    assert "protocol version" not in (previous.directory / "relay.log").read_text()

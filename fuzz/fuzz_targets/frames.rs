@@ -2,12 +2,28 @@
 #![no_main]
 
 use bytes::{Bytes, BytesMut};
+use witness_commitment::{DocumentKind, DocumentSignature, SecretKey};
 use witness_protocol::Message;
-use witness_protocol::wire::{FRAME_LEN_MAX, FRAME_PREFIX_LEN, decode_message, encode_message};
+use witness_protocol::wire::{
+    FRAME_LEN_MAX, FRAME_PREFIX_LEN, SignedSummary, decode_message, encode_message,
+};
 use witness_transport::FrameReader;
+
+/// A summary is decoded only after its signature, so this signs `content` first.
+fn check_summary(content: Bytes) {
+    let (key, chain_id) = (SecretKey::from_bytes([1; 32]), "fuzz".parse().unwrap());
+    let signature = DocumentSignature::sign(DocumentKind::Summary, &chain_id, &content, &key);
+    let signed = SignedSummary { content, signature };
+    if let Some(summary) = signed.verify_summary(&chain_id, signature.signer) {
+        assert!(signed.content.starts_with(&summary.sign(&chain_id, &key).content));
+    }
+}
 
 fn check_round_trip(body: Bytes) {
     let Ok(message) = decode_message(body.clone()) else { return };
+    if let Message::Summary(signed) = &message {
+        check_summary(signed.content.clone());
+    }
     // An unknown frame keeps only its length.
     if !matches!(message, Message::Unknown { .. }) {
         let mut frame = BytesMut::new();

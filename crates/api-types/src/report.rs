@@ -112,6 +112,9 @@ pub struct Timeline {
     /// When the producer had sent every chunk once. `None` at any other node.
     #[serde(default)]
     pub first_copy_sent_at: Option<Timestamp>,
+    /// The peers that got the producer's first copy. Empty at any other node.
+    #[serde(default)]
+    pub recipients: Vec<Recipient>,
     /// `None` until the transfer opens.
     #[serde(default)]
     pub activity: Option<Activity>,
@@ -208,6 +211,13 @@ pub struct HostUsage {
 pub struct ChunkSource {
     pub peer: PublicKey,
     pub byte_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recipient {
+    pub peer: PublicKey,
+    /// When its offer of the whole witness arrived. That is a claim, and feeds no decision.
+    pub completed_at: Option<Timestamp>,
 }
 
 /// A peer that did not answer requests in time.

@@ -37,6 +37,9 @@ fn convert_timeout(timeout: Duration) -> u64 {
     u64::try_from(timeout.as_millis()).unwrap_or(u64::MAX)
 }
 
+/// A report on the largest roster takes 90 s if every member times out.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(120);
+
 /// Events, each with the ID from which a later stream can resume.
 pub type EventStream = BoxStream<'static, Result<(String, RelayEvent)>>;
 
@@ -323,6 +326,20 @@ impl Client {
     /// Returns one timeline for each block that the relay knows at `height`.
     pub async fn get_timelines(&self, height: u64) -> Result<Vec<TimelineBody>> {
         self.get_json(&format!("/v1/timeline/{height}")).await
+    }
+
+    /// Makes the relay query every roster member about the latest `block_count` blocks up to
+    /// `last_height`, or else up to the tip.
+    pub async fn create_network_report(
+        &self,
+        block_count: usize,
+        last_height: Option<u64>,
+    ) -> Result<crate::network_report::NetworkReport> {
+        let mut path = format!("/v1/network/report?block_count={block_count}");
+        path.extend(last_height.map(|height| format!("&last_height={height}")));
+        let request = self.build_request(Method::POST, &path);
+        read_json(self.connection.send_request(request, create_body(""), REPORT_TIMEOUT).await?)
+            .await
     }
 
     /// Succeeds if the relay is running.

@@ -25,6 +25,7 @@ mod client;
 mod connection;
 mod error;
 pub mod history;
+pub mod network_report;
 mod session;
 mod shared_buffer;
 mod spare_buffer;

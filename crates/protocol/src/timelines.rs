@@ -5,10 +5,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use witness_commitment::{CHUNK_LEN, Commitment, CommitmentId, PublicKey};
 use witness_primitives::{MILLISECOND_US, SECOND_US};
 use witness_transfer::Transfers;
-use witness_wire::ChunkSet;
+use witness_wire::{ChunkSet, ChunkSummary, Progress};
 
 use crate::wait_meter::{NodeSample, WaitMeter};
-use crate::{BlockId, ChunkScheme, ChunkSource, Counters, Header, Stall, Timeline, Timestamp};
+use crate::{
+    BlockId, ChunkScheme, ChunkSource, Counters, Header, Recipient, Stall, Timeline, Timestamp,
+};
 
 /// Beyond it, an expired timeline is removed, or else the oldest of the signer with the most.
 const TIMELINES_MAX: usize = 512;
@@ -24,7 +26,8 @@ const TIMER_TOLERANCE_US: u64 = 2 * MILLISECOND_US;
 /// A block that a node knows of by its announcement, or else only by its header.
 #[derive(Clone, Copy, Debug)]
 pub struct RecentBlock {
-    pub header: Header,
+    pub id: BlockId,
+    pub producer: PublicKey,
     /// `None` without an announcement.
     pub witness_len: Option<u64>,
     /// When the announcement arrived, or else the header.
@@ -39,6 +42,8 @@ pub(crate) struct Timelines {
     /// One for each open transfer whose timeline has no end time, with the chunks that it has sent.
     meters: BTreeMap<CommitmentId, (WaitMeter, ChunkSet)>,
     sampled_at: Timestamp,
+    /// No higher timeline has recipients.
+    published_height_max: u64,
 }
 
 impl Timelines {
@@ -73,6 +78,7 @@ impl Timelines {
             sources: Vec::new(),
             stalls: Vec::new(),
             first_copy_sent_at: None,
+            recipients: Vec::new(),
             activity: None,
         };
         self.timelines.insert(id, timeline);
@@ -150,24 +156,57 @@ impl Timelines {
         end_stalls(now, timeline.stalls.iter_mut());
     }
 
-    /// Returns true if this chunk completes the producer's first copy.
+    /// Returns true if this chunk completes the producer's first copy. An observer is no `recipient`.
     pub fn record_sent_chunk(
         &mut self,
         now: Timestamp,
         (id, index): (&CommitmentId, u32),
+        recipient: Option<PublicKey>,
         byte_count: u64,
     ) -> bool {
         let Some((_, sent_indexes)) = self.meters.get_mut(id) else { return false };
         let Some(timeline) = self.timelines.get_mut(id) else { return false };
         timeline.activity.get_or_insert_default().upload.byte_count += byte_count;
-        let is_last = timeline.is_published_here()
-            && sent_indexes.insert(index)
+        if !timeline.is_published_here() {
+            return false;
+        }
+        if let Some(peer) = recipient
+            && timeline.recipients.iter().all(|it| it.peer != peer)
+        {
+            self.published_height_max = self.published_height_max.max(id.height);
+            timeline.recipients.push(Recipient { peer, completed_at: None });
+        }
+        let is_last = sent_indexes.insert(index)
             && u64::from(sent_indexes.count_indexes())
                 == timeline.witness_len.div_ceil(CHUNK_LEN as u64);
         if is_last {
             timeline.first_copy_sent_at = Some(now);
         }
         is_last
+    }
+
+    /// Notes when a recipient of an own witness first offers all of it.
+    pub fn record_offer(
+        &mut self,
+        now: Timestamp,
+        progress: &Progress,
+        get_identity: impl FnOnce() -> PublicKey,
+    ) {
+        // Every offer, request and chunk passes here, and only a producer needs the lookup.
+        if progress.id.height > self.published_height_max {
+            return;
+        }
+        let Some(timeline) = self.timelines.get_mut(&progress.id) else { return };
+        let chunk_count = timeline.witness_len.div_ceil(CHUNK_LEN as u64) as u32;
+        if !timeline.recipients.is_empty()
+            && progress.chunks.full_word_count == chunk_count / 64
+            && progress.chunks == ChunkSummary::build_full(chunk_count)
+        {
+            let peer = get_identity();
+            for recipient in timeline.recipients.iter_mut().filter(|it| it.peer == peer) {
+                recipient.completed_at.get_or_insert(now);
+            }
+        }
     }
 
     /// Returns true if the event loop is late for `timeout_at`, or the next periodic sample is due.
@@ -220,20 +259,17 @@ impl Timelines {
     /// Returns the blocks that have a recent header or a timeline, in ascending order. At a height
     /// with a header, it omits the blocks without one.
     pub fn list_recent_blocks(&self) -> Vec<RecentBlock> {
-        let describe_header = |&(header, header_at): &(Header, Timestamp)| {
-            let block = BlockId { height: header.height, block_hash: header.block_hash };
-            (block, RecentBlock { header, witness_len: None, seen_at: header_at })
+        let describe_header = |&(Header { height, block_hash, producer }, seen_at): &_| {
+            let id = BlockId { height, block_hash };
+            (id, RecentBlock { id, producer, witness_len: None, seen_at })
         };
         let mut blocks: BTreeMap<_, _> = self.headers.iter().map(describe_header).collect();
         let header_heights: BTreeSet<_> = blocks.keys().map(|block| block.height).collect();
         for timeline in self.timelines.values() {
-            let Timeline { height, block_hash, producer, witness_len, announced_at, .. } =
-                *timeline;
-            let (block, header) =
-                (BlockId { height, block_hash }, Header { height, block_hash, producer });
-            if blocks.contains_key(&block) || !header_heights.contains(&height) {
-                let witness_len = Some(witness_len);
-                blocks.insert(block, RecentBlock { header, witness_len, seen_at: announced_at });
+            let Timeline { height, block_hash, producer, announced_at: seen_at, .. } = *timeline;
+            let (id, witness_len) = (BlockId { height, block_hash }, Some(timeline.witness_len));
+            if blocks.contains_key(&id) || !header_heights.contains(&height) {
+                blocks.insert(id, RecentBlock { id, producer, witness_len, seen_at });
             }
         }
         blocks.into_values().collect()

@@ -5,10 +5,14 @@ use witness_client::types::{Flow, Timeline, TimelineBody, Timestamp};
 /// A wait of this length is explained even if the block was on time: a third of the deadline.
 const NOTABLE_WAIT_US: u64 = 500_000;
 
+/// The causes of [`list_longest_waits`] for which the host withheld a core.
+pub(crate) const HOST_CAUSES: [&str; 4] = ["cpu_quota", "run_queue", "steal", "pause"];
+
 /// Returns sentences that name what the delivery of a block waited for.
 pub fn list_delay_causes(body: &TimelineBody) -> Vec<String> {
     let timeline = &body.timeline;
     let mut summary = vec![describe_last_step(timeline)];
+    summary.extend(describe_spread(timeline));
     summary.extend(describe_transfer_wait(timeline));
     summary.extend(describe_host_wait(body));
     summary.extend(describe_longer_wait(body));
@@ -18,6 +22,33 @@ pub fn list_delay_causes(body: &TimelineBody) -> Vec<String> {
         format!("This relay did not run for {duration}, from {start}.")
     }));
     summary
+}
+
+fn list_recipient_times(timeline: &Timeline) -> Vec<Timestamp> {
+    let mut times: Vec<_> = timeline.recipients.iter().filter_map(|it| it.completed_at).collect();
+    times.sort_unstable();
+    times
+}
+
+/// Returns when two thirds and when all of a producer's recipients had offered the whole witness.
+pub fn find_spread_times(timeline: &Timeline) -> (Option<Timestamp>, Option<Timestamp>) {
+    let (times, recipient_count) = (list_recipient_times(timeline), timeline.recipients.len());
+    let find_time = |count: usize| times.get(count.checked_sub(1)?).copied();
+    (find_time((2 * recipient_count).div_ceil(3)), find_time(recipient_count))
+}
+
+fn describe_spread(timeline: &Timeline) -> Option<String> {
+    timeline.recipients.first()?;
+    let (times, recipient_count) = (list_recipient_times(timeline), timeline.recipients.len());
+    let delay = times.last().map_or(String::new(), |time| {
+        format!(" within {}", format_microseconds(time.saturating_sub(timeline.announced_at)))
+    });
+    Some(format!(
+        "{} of {} reported the whole witness{delay}. `witness-relay \
+         network report` shows every member.",
+        times.len(),
+        crate::network_report::format_count(recipient_count, "recipient"),
+    ))
 }
 
 /// Returns the producer's upload, or another node's download.

@@ -228,6 +228,7 @@ impl<S: ChunkScheme> Node<S> {
         if let Some(progress) = get_progress(&message) {
             self.charge_excess_bitmap(now, peer, progress);
             self.publish_watch.record_reference(progress.id);
+            self.timelines.record_offer(now, progress, || self.peers.get_identity(peer));
         }
         let outcome = match message {
             Message::Hello(hello) => {

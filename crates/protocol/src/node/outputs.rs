@@ -229,10 +229,12 @@ impl<S: ChunkScheme> Node<S> {
             announcement.and_then(|it| it.commitment.get_chunk_len(index)).unwrap_or(0) as u64;
         self.counters.chunk_bytes_sent += len;
         self.peers.record_sent_chunk(peer, len);
-        if self.peers.get_role(peer) == PeerRole::Observer {
+        let is_observer = self.peers.get_role(peer) == PeerRole::Observer;
+        if is_observer {
             self.counters.observer_bytes_sent += len;
         }
-        if self.timelines.record_sent_chunk(now, (id, index), len) {
+        let recipient = (!is_observer).then(|| self.peers.get_identity(peer));
+        if self.timelines.record_sent_chunk(now, (id, index), recipient, len) {
             self.sample_waits(now);
         }
     }

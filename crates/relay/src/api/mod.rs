@@ -11,6 +11,7 @@ mod extract;
 mod half_close;
 mod import;
 mod monitoring;
+mod network_report;
 mod pauses;
 mod publish;
 mod read;
@@ -80,6 +81,7 @@ struct Api {
     read_priority: ReadPriority,
     read_times: ReadTimes,
     pauses: Pauses,
+    report_limiter: crate::network_report::ReportLimiter,
     disk_available_bytes: Mutex<Option<u64>>,
     stalled_write_count: AtomicUsize,
     is_readiness_forced: AtomicBool,
@@ -126,6 +128,7 @@ pub(crate) fn start_servers(config: &Config, relay: Arc<Relay>) -> anyhow::Resul
         read_priority: ReadPriority::default(),
         read_times: ReadTimes::default(),
         pauses: Pauses::default(),
+        report_limiter: Default::default(),
         disk_available_bytes: Mutex::default(),
         stalled_write_count: AtomicUsize::default(),
         is_readiness_forced: AtomicBool::default(),
@@ -188,6 +191,7 @@ fn build_api_routes() -> Router<Arc<Api>> {
         )
         .route("/v1/sync", post(sync::post_sync))
         .route("/v1/history/{height}/{block_hash}", put(import::import_witness))
+        .route("/v1/network/report", post(network_report::post_report))
         .route("/v1/evidence", get(monitoring::list_evidence))
 }
 

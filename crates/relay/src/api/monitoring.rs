@@ -373,6 +373,7 @@ fn shift_timeline(body: &mut TimelineBody, offset_us: i64) {
     ];
     (optional_times.into_iter().flatten())
         .chain([&mut timeline.announced_at])
+        .chain(timeline.recipients.iter_mut().flat_map(|it| &mut it.completed_at))
         .chain(timeline.stalls.iter_mut().map(|stall| &mut stall.started_at))
         .chain(pauses.iter_mut().map(|pause| &mut pause.started_at))
         .for_each(|time| *time = time.saturating_add_signed(offset_us));

@@ -8,6 +8,8 @@ mod history;
 mod init;
 mod init_group;
 mod key;
+mod network;
+mod network_page;
 mod node;
 mod output;
 mod roster;
@@ -76,6 +78,9 @@ enum Command {
     Peers(ConnectionArguments),
     /// Show when each step of a block happened at this relay
     Timeline(timeline::TimelineArguments),
+    /// Show whether the whole network met the deadline
+    #[command(subcommand)]
+    Network(network::NetworkCommand),
     /// List or verify evidence of faults
     #[command(subcommand)]
     Evidence(evidence::EvidenceCommand),
@@ -150,6 +155,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::ForceReady(arguments) => block_on(status::force_readiness(arguments)),
         Command::Peers(arguments) => block_on(status::show_peers(arguments)),
         Command::Timeline(arguments) => block_on(timeline::show_timelines(arguments)),
+        Command::Network(command) => block_on(network::run_network_command(command)),
         Command::Evidence(command) => block_on(evidence::run_evidence_command(command)),
         Command::Roster(command) => block_on(roster::run_roster_command(command)),
         Command::Schedule(command) => block_on(schedule::run_schedule_command(command)),

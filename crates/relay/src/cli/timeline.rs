@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Result, ensure};
 use witness_client::types::{Activity, Flow, HostUsage, TimelineBody, Timestamp};
 use witness_relay::delay_cause::{
-    format_estimate, format_microseconds, format_offset, list_delay_causes,
+    find_spread_times, format_estimate, format_microseconds, format_offset, list_delay_causes,
 };
 
 use super::connection::ConnectionArguments;
@@ -87,6 +87,8 @@ fn format_steps(body: &TimelineBody) -> String {
     if timeline.is_published_here() {
         steps.retain(|(step, _)| !step.ends_with("chunk"));
         steps.push(("first copy sent", timeline.first_copy_sent_at));
+        let (two_thirds_at, last_at) = find_spread_times(timeline);
+        steps.extend([("2/3 of recipients", two_thirds_at), ("all recipients", last_at)]);
     }
     steps.sort_by_key(|(_, time)| time.unwrap_or(Timestamp::MAX));
     let rows = steps.into_iter().map(|(step, time)| {
@@ -160,6 +162,7 @@ mod tests {
             ],
             stalls: vec![Stall { peer: slow_peer, started_at: 1_100_000, duration_us: 150_000 }],
             first_copy_sent_at: None,
+            recipients: Vec::new(),
             activity: None,
         };
         TimelineBody {

@@ -18,6 +18,7 @@ mod history;
 mod hosts;
 mod memory;
 mod migration;
+mod network_reports;
 mod own_bodies;
 mod panics;
 mod probes;

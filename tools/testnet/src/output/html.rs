@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use witness_checker::{BlockReport, Event, History, Report};
+use witness_relay::html::chart::{Axis, Chart};
+use witness_relay::html::{escape_text, render_document, render_table};
 use witness_scenario::Plan;
 
-use super::chart::{Axis, Chart};
 use super::text::{BLOCK_COLUMNS, format_block_cells, format_completion_latency};
 use super::{format_latency, format_optional};
 
@@ -14,12 +15,6 @@ const BLOCK_LEGEND: &str = "<p>Times run from the publish call. Due nodes are th
     the witness. Held: until the last due relay had it, with or without the header.</p>";
 
 const LISTED_NODE_COUNT_MAX: usize = 12;
-
-/// Makes `text` safe as the content of an element or a quoted attribute.
-pub fn escape_text(text: &str) -> String {
-    let text = text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;");
-    text.replace('"', "&quot;")
-}
 
 pub fn render_page(plan: &Plan, history: &History, report: &Report) -> String {
     let disrupted_nodes = list_disrupted_nodes(plan, history);
@@ -43,46 +38,19 @@ pub fn render_page(plan: &Plan, history: &History, report: &Report) -> String {
         0 => r#"<span class="passed">Passed</span>"#.to_owned(),
         count => format!(r#"<span class="failed">Failed with {count} violations</span>"#),
     };
-    let name = if report.name.is_empty() { "Test network" } else { &escape_text(&report.name) };
-    format!(
-        r#"<!doctype html>
-<html lang="en">
-<meta charset="utf-8">
-<meta name="viewport" content="width=device-width, initial-scale=1">
-<title>{name}: witness-testnet report</title>
-<style>{style}</style>
-<h1>{name}</h1>
-<p>{verdict}: {node_count} nodes, {block_count} blocks, backend {backend}, seed {seed}.</p>
+    let body = format!(
+        r#"<p>{verdict}: {node_count} nodes, {block_count} blocks, backend {backend}, seed {seed}.</p>
 {summary}
 {sections}<details><summary>Scenario</summary><pre>{scenario}</pre></details>
-</html>
 "#,
-        style = include_str!("report.css"),
         node_count = report.node_count,
         block_count = report.blocks.len(),
         backend = escape_text(&report.backend),
         seed = report.seed,
         summary = render_summary(report),
         scenario = escape_text(&history.manifest.scenario_toml),
-    )
-}
-
-fn render_table<const N: usize>(
-    titles: [&str; N],
-    rows: impl IntoIterator<Item = [String; N]>,
-) -> String {
-    let render_row = |row: [String; N]| {
-        format!(
-            "<tr>{}</tr>\n",
-            row.map(|cell| format!("<td>{}</td>", escape_text(&cell))).concat()
-        )
-    };
-    let rows: String = rows.into_iter().map(render_row).collect();
-    if rows.is_empty() {
-        return "<p>None.</p>".to_owned();
-    }
-    let head = titles.map(|title| format!("<th>{title}</th>")).concat();
-    format!("<div class=\"scroll\"><table>\n<tr>{head}</tr>\n{rows}</table></div>")
+    );
+    render_document(if report.name.is_empty() { "Test network" } else { &report.name }, &body)
 }
 
 fn render_summary(report: &Report) -> String {

@@ -1,7 +1,6 @@
 //! Checks a history and presents the result.
 
 mod breakdown;
-mod chart;
 mod html;
 mod text;
 

@@ -1,11 +1,11 @@
 //! Line charts as inline SVG. Every `class` is a rule in `report.css`.
 
-use super::html::escape_text;
+use super::escape_text;
 
 const WIDTH: f64 = 960.0;
 const HEIGHT: f64 = 300.0;
 const MARGIN_LEFT: f64 = 56.0;
-const MARGIN_RIGHT: f64 = 20.0;
+const MARGIN_RIGHT: f64 = 36.0;
 const MARGIN_TOP: f64 = 24.0;
 const MARGIN_BOTTOM: f64 = 40.0;
 const TICK_COUNT_MAX: f64 = 8.0;
@@ -15,6 +15,8 @@ pub struct Axis {
     title: &'static str,
     step: f64,
     max: f64,
+    /// Added to each label.
+    origin: u64,
 }
 
 impl Axis {
@@ -24,7 +26,20 @@ impl Axis {
         let magnitude = 10f64.powf(step_min.log10().floor());
         let mut steps = [1.0, 2.0, 5.0].into_iter().map(|factor| factor * magnitude);
         let step = steps.find(|&step| step >= step_min).unwrap_or(10.0 * magnitude);
-        Self { title, step, max: (largest_value / step).ceil() * step }
+        Self { title, step, max: (largest_value / step).ceil() * step, origin: 0 }
+    }
+
+    /// Returns an axis with whole steps, on which 0 has the label `origin`.
+    pub fn for_integers(title: &'static str, origin: u64, largest_value: f64) -> Self {
+        let axis = Self::new(title, largest_value);
+        Self { step: axis.step.max(1.0), origin, ..axis }
+    }
+
+    fn format_tick(&self, tick: f64) -> String {
+        match self.origin {
+            0 => tick.to_string(),
+            origin => origin.saturating_add(tick as u64).to_string(),
+        }
     }
 
     fn list_ticks(&self) -> impl Iterator<Item = f64> {
@@ -90,11 +105,11 @@ impl Chart {
         for tick in self.y_axis.list_ticks() {
             let (x, y) = self.project_point((0.0, tick));
             parts.push(self.format_line("grid", [(0.0, tick), (f64::INFINITY, tick)]));
-            parts.push(format_text(x - 8.0, y + 4.0, "end", &tick));
+            parts.push(format_text(x - 8.0, y + 4.0, "end", &self.y_axis.format_tick(tick)));
         }
         for tick in self.x_axis.list_ticks() {
             let (x, y) = self.project_point((tick, 0.0));
-            parts.push(format_text(x, y + 18.0, "middle", &tick));
+            parts.push(format_text(x, y + 18.0, "middle", &self.x_axis.format_tick(tick)));
         }
         parts.push(format_text(0.0, 12.0, "start", &self.y_axis.title));
         parts.push(format_text(WIDTH - MARGIN_RIGHT, HEIGHT - 3.0, "end", &self.x_axis.title));
