@@ -230,6 +230,10 @@ paths:
           in: query
           description: The key that must sign. By default, whichever key the relay's schedule names.
           schema: { $ref: "#/components/schemas/Producer" }
+        - name: witness_root
+          in: query
+          description: The root of an earlier publish of this block. Other bytes get 409 witness_conflict, and an error's `signed` is true.
+          schema: { $ref: "#/components/schemas/Hex32" }
         - name: epoch
           in: query
           description: If present, the relay must have this epoch.

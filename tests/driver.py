@@ -49,7 +49,7 @@ class Driver:
         threading.Thread(target=self._read_results, daemon=True).start()
 
     def start_call(self, call: str, timeout_s: float = TIMEOUT_S, **fields: Any) -> Future[Json]:
-        """A publish takes the bytes `witness`, and the result of a read has them."""
+        """A publish takes the bytes `witness`, and the result of a read or a sync has them."""
         call_id = len(self._results)
         self._results.append(Future())
         if "witness" in fields:
@@ -65,7 +65,7 @@ class Driver:
     def call(self, call: str, **fields: Any) -> Json:
         """Like `try_call`, for a call that must succeed."""
         result = self.try_call(call, **fields)
-        if result.get("retryable") and call not in ("read", "publish"):
+        if result.get("retryable") and call not in ("read", "sync", "publish"):
             # The Rust session remembers an update, and leaves the retry to its next call.
             wait_until(lambda: "error" not in self.try_call("synchronize"), f"{result} has passed")
             return {}

@@ -1,5 +1,6 @@
 """What the sessions of all three clients must do, against real relays. driver.py has the protocol."""
 
+import json
 import random
 import shutil
 from collections.abc import Callable, Iterator
@@ -176,6 +177,10 @@ def test_failover_replaces_the_signer_and_the_witness(network: Network, connect:
     start_empty(producer)
     result = sessions[0].try_call("publish", **build_header(2, ""), witness=b"late")
     assert get_error(result) == ("not_scheduled", False)
+    # Nor does it sign by a schedule that its validator does not have.
+    producer.call("PUT", "/v1/chain", build_view(producer, version=3, first_height=5))
+    result = sessions[0].try_call("publish", **build_header(5, ""), witness=b"unknown turn")
+    assert get_error(result) == ("not_scheduled", False)
 
     header, witness = build_header(1, successor.producer), random.randbytes(1000)
     assert sessions[1].call("publish", **header, witness=witness)["producer"] == successor.producer
@@ -286,7 +291,6 @@ def start_standby(network: Network, relay: Relay) -> Relay:
     return standby
 
 
-@pytest.mark.parametrize("connect", ["go", "python"], indirect=True)
 def test_standby_signs_no_second_witness(network: Network, connect: Connect) -> None:
     [relay] = start_network(network, 1)
     standby, proxy = start_standby(network, relay), Proxy(relay)
@@ -295,6 +299,8 @@ def test_standby_signs_no_second_witness(network: Network, connect: Connect) -> 
     proxy.relay = standby
     result = session.try_call("publish", **header, witness=b"second")
     assert get_error(result) == ("witness_conflict", False)
+    path = f"/v1/witnesses/{format_block(1)}?witness_root={root}"
+    assert standby.send_request("PUT", path, b"second").parse_json()["signed"]
     assert standby.send_request("GET", f"/v1/commitments/{format_block(1)}").status == 404
     assert session.call("publish", **header, witness=b"first")["witness_root"] == root
     proxy.shutdown()
@@ -361,3 +367,43 @@ def test_truncated_response_is_never_a_witness(network: Network, connect: Connec
     assert session.call("read", **header)["witness"] == witness
     assert pending_faults == []
     proxy.shutdown()
+
+
+def test_range_resumes_after_truncations_and_a_restart(network: Network, connect: Connect) -> None:
+    producer, relay = start_network(network, 2)
+    witnesses = [publish_witness(producer, height, 100_000 - height) for height in range(1, 7)]
+    headers = [build_header(height, producer.producer) for height in range(1, 8)]
+    proxy = Proxy(relay)
+    session = connect(relay, proxy.address)
+    # Each offset is relative to the start of the response's second witness, or to its line.
+    offsets: list[tuple[int, bool]] = [(0, True), (10, True), (0, False), (5000, False)]
+
+    def truncate_range(request: str, response: Response) -> bytes:
+        if request.startswith("POST /v1/sync") and response.status == 200 and offsets:
+            offset, is_in_line = offsets.pop()
+            line = response.body.partition(b"\n")[0]
+            start = len(line) + 1 + json.loads(line)["witness_len"]
+            start = start if is_in_line else response.body.index(b"\n", start) + 1
+            # The proxy's response has no length, so it ends like a complete one.
+            response.body = response.body[: start + offset]
+            if not offsets:
+                relay.kill()
+                relay.start()
+        return encode_response(response)
+
+    proxy.alter_response = truncate_range
+    result = session.call("sync", height=1, last_height=6, headers=headers)
+    assert result["witness"] == b"".join(witnesses) and offsets == []
+    proxy.shutdown()
+
+    # Without the proxy the response is chunked. Height 7 was never published.
+    session = connect(relay)
+    session.call("put_finalized", height=4)
+    expected_error = ("witness_not_available", True)
+
+    def has_failed_at_the_gap() -> bool:
+        result = session.try_call("sync", SHORT_TIMEOUT_S, height=2, last_height=7, headers=headers)
+        assert get_error(result)[1]
+        return (get_error(result), result["witness"]) == (expected_error, b"".join(witnesses[1:]))
+
+    wait_until(has_failed_at_the_gap, "the range ends at height 7")

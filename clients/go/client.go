@@ -21,8 +21,8 @@ import (
 const (
 	// responseTimeout is how long the relay may be silent, beyond the wait that a request asks for.
 	responseTimeout = 10 * time.Second
-	// publishTimeout and uploadBytesPerSecondMin bound a publish, which waits for the relay's disk.
-	publishTimeout          = 30 * time.Second
+	// diskTimeout replaces it for a range and a publish, which wait for the relay's disk.
+	diskTimeout             = 30 * time.Second
 	uploadBytesPerSecondMin = 1 << 20
 	// keepAliveInterval detects a host that has reset, which closes no connection.
 	keepAliveInterval = 2 * time.Second
@@ -56,7 +56,13 @@ func NewClient(address, token string) (*Client, error) {
 		Control:         configureSocket,
 	}
 	return &Client{baseURL: "http://" + host, token: token, transport: &http.Transport{
-		DialContext:           dialer.DialContext,
+		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			connection, err := dialer.DialContext(ctx, network, address)
+			if err != nil {
+				return nil, err
+			}
+			return uploadConn{connection}, nil
+		},
 		DisableCompression:    true,
 		MaxIdleConnsPerHost:   16,
 		IdleConnTimeout:       time.Minute,            // The relay's is 120 s.
@@ -101,24 +107,28 @@ func (c *Client) readWitness(ctx context.Context, instance string, block Block, 
 		if err := witness.Root.UnmarshalText([]byte(response.Header.Get("Witness-Root"))); err != nil {
 			return fmt.Errorf("%w: Witness-Root: %w", ErrInvalidResponse, err)
 		}
-		// Without a length, a truncated body can end like a complete one.
-		witnessLen := response.ContentLength
-		if witnessLen < 1 || witnessLen > witnessLenMax {
-			return fmt.Errorf("%w: Content-Length is %q", ErrInvalidResponse, response.Header.Get("Content-Length"))
-		}
-		if int64(cap(buffer)) < witnessLen {
-			buffer = make([]byte, witnessLen)
-		}
-		witness.Bytes = buffer[:witnessLen]
-		if byteCount, err := io.ReadFull(response.Body, witness.Bytes); err != nil {
-			return fmt.Errorf("%w after %d of %d bytes: %v", ErrConnection, byteCount, witnessLen, err)
-		}
-		return nil
+		witness.Bytes, err = readWitnessBytes(response.Body, response.ContentLength, buffer)
+		return err
 	})
 	if err != nil {
 		return Witness{}, err
 	}
 	return witness, nil
+}
+
+// readWitnessBytes reads exactly witnessLen bytes, into buffer if they fit.
+func readWitnessBytes(body io.Reader, witnessLen int64, buffer []byte) ([]byte, error) {
+	// Without a length, a truncated body can end like a complete one.
+	if witnessLen < 1 || witnessLen > witnessLenMax {
+		return nil, fmt.Errorf("%w: the witness's length is missing or out of range: %d", ErrInvalidResponse, witnessLen)
+	}
+	if int64(cap(buffer)) < witnessLen {
+		buffer = make([]byte, witnessLen)
+	}
+	if byteCount, err := io.ReadFull(body, buffer[:witnessLen]); err != nil {
+		return nil, fmt.Errorf("%w after %d of %d bytes: %v", ErrConnection, byteCount, witnessLen, err)
+	}
+	return buffer[:witnessLen], nil
 }
 
 // publishWitness uploads witness, and does not access it after it returns.
@@ -132,7 +142,7 @@ func (c *Client) publishWitness(ctx context.Context, instance string, block Bloc
 	request.ContentLength = int64(len(witness))
 	request.Header.Set("Content-Type", "application/octet-stream")
 	request.Header.Set("Expect", "100-continue")
-	timeout := publishTimeout + time.Duration(len(witness)/uploadBytesPerSecondMin)*time.Second
+	timeout := diskTimeout + time.Duration(len(witness)/uploadBytesPerSecondMin)*time.Second
 	var commitment Commitment
 	err = c.sendRequest(request, instance, timeout, func(response *http.Response) error {
 		return readJSON(response, &commitment)
@@ -219,6 +229,20 @@ func (b *timedBody) Read(buffer []byte) (int, error) {
 	b.timer.Reset(b.timeout)
 	defer b.timer.Stop()
 	return b.ReadCloser.Read(buffer)
+}
+
+// uploadPieceLen replaces the transport's 32 KiB, with which an upload takes a quarter longer.
+const uploadPieceLen = 256 << 10
+
+var uploadBuffers = sync.Pool{New: func() any { return new([uploadPieceLen]byte) }}
+
+// uploadConn sends a request's body in pieces of uploadPieceLen.
+type uploadConn struct{ net.Conn }
+
+func (c uploadConn) ReadFrom(body io.Reader) (int64, error) {
+	buffer := uploadBuffers.Get().(*[uploadPieceLen]byte)
+	defer uploadBuffers.Put(buffer)
+	return io.CopyBuffer(struct{ io.Writer }{c.Conn}, body, buffer[:])
 }
 
 // upload is a request body that yields no byte after Close. The transport can read a body after its

@@ -105,14 +105,10 @@ func (s *Session) PutRoster(ctx context.Context, roster json.RawMessage) error {
 func (s *Session) WaitForWitness(ctx context.Context, block Block, buffer []byte) (Witness, error) {
 	var witness Witness
 	err := s.runCall(ctx, nil, func(ctx context.Context, to target) (err error) {
-		wait := requestWaitMax
-		if deadline, ok := ctx.Deadline(); ok {
-			wait = min(wait, max(0, time.Until(deadline)-answerMargin))
-		}
 		s.mu.Lock()
 		producer := s.findProducer(block)
 		s.mu.Unlock()
-		if witness, err = s.client.readWitness(ctx, to.instance, block, wait, buffer); err != nil {
+		if witness, err = s.client.readWitness(ctx, to.instance, block, computeWait(ctx), buffer); err != nil {
 			return err
 		}
 		s.mu.Lock()
@@ -130,11 +126,15 @@ func (s *Session) WaitForWitness(ctx context.Context, block Block, buffer []byte
 // call that has failed only with the same bytes.
 func (s *Session) PublishWitness(ctx context.Context, block Block, witness []byte) (Commitment, error) {
 	var commitment Commitment
-	err := s.runCall(ctx, func() error { s.requireRoot(block); return nil }, func(ctx context.Context, to target) (err error) {
+	err := s.runCall(ctx, nil, func(ctx context.Context, to target) (err error) {
 		query := fmt.Sprintf("?epoch=%d", to.epoch)
 		s.mu.Lock()
 		if producer := s.view.findProducer(block.Height); producer != (PublicKey{}) {
 			query += "&producer=" + producer.String()
+			// A relay that has lost its records would sign any bytes.
+			if root := s.findRoot(block, producer); root != (Hash{}) {
+				query += "&witness_root=" + root.String()
+			}
 		}
 		s.mu.Unlock()
 		if commitment, err = s.client.publishWitness(ctx, to.instance, block, query, witness); err != nil {
@@ -239,6 +239,14 @@ func (s *Session) runCall(ctx context.Context, update func() error, attempt func
 		return fmt.Errorf("%w: %w", ctx.Err(), lastErr)
 	}
 	return ctx.Err()
+}
+
+// computeWait returns how long the relay may wait for a witness.
+func computeWait(ctx context.Context) time.Duration {
+	if deadline, ok := ctx.Deadline(); ok {
+		return min(requestWaitMax, max(0, time.Until(deadline)-answerMargin))
+	}
+	return requestWaitMax
 }
 
 func sleep(ctx context.Context, duration time.Duration) error {

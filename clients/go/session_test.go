@@ -4,7 +4,6 @@ package witnessrelay
 // tests/test_conformance.py runs a session against real relays.
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -98,26 +97,21 @@ func TestReadsIntoTheBufferFromARelayWithAFullDisk(t *testing.T) {
 	}
 }
 
+// bodyCapture fails each request, and keeps its body, as a transport may until it has closed it.
+type bodyCapture struct{ body io.Reader }
+
+func (c *bodyCapture) RoundTrip(request *http.Request) (*http.Response, error) {
+	c.body = request.Body
+	return nil, io.ErrUnexpectedEOF
+}
+
 func TestPublishSendsNothingAfterItHasReturned(t *testing.T) {
-	returned, received := make(chan struct{}), make(chan []byte)
-	session := startSession(t, func(writer http.ResponseWriter, request *http.Request) {
-		controller := http.NewResponseController(writer)
-		_ = controller.EnableFullDuplex()
-		_, _ = request.Body.Read(make([]byte, 1))
-		writer.Header().Set("Content-Length", "2")
-		writer.WriteHeader(409)
-		fmt.Fprint(writer, "{}")
-		_ = controller.Flush()
-		<-returned
-		body, _ := io.ReadAll(request.Body)
-		received <- body
-	}, nil)
-	witness := make([]byte, 32<<20)
-	_, err := session.PublishWitness(t.Context(), testHeader.Block, witness)
-	copy(witness, bytes.Repeat([]byte{1}, len(witness)))
-	close(returned)
-	if body := <-received; err == nil || bytes.Contains(body, []byte{1}) {
-		t.Fatalf("error %v, and %d bytes from after the call", err, bytes.Count(body, []byte{1}))
+	client, _ := NewClient("127.0.0.1:0", "token")
+	capture := &bodyCapture{}
+	client.transport.RegisterProtocol("http", capture)
+	_, err := client.publishWitness(t.Context(), "", testHeader.Block, "", []byte("witness"))
+	if body, _ := io.ReadAll(capture.body); !errors.Is(err, ErrConnection) || len(body) > 0 {
+		t.Fatalf("error %v, and %d bytes after the call", err, len(body))
 	}
 }
 

@@ -157,16 +157,6 @@ func (s *state) addHeaders(headers []Header) {
 	s.headers = keepLast(s.headers, blockCountMax)
 }
 
-// requireRoot adds the header of an own block whose root is known, so that a relay that has lost its
-// records signs no other bytes. The standard library has no BLAKE3 with which to compare them here.
-func (s *state) requireRoot(block Block) {
-	producer := s.view.findProducer(block.Height)
-	hasHeader := s.findHeader(block) >= 0 && s.findProducer(block) == producer
-	if !hasHeader && producer != (PublicKey{}) && s.findRoot(block, producer) != (Hash{}) {
-		s.addHeaders([]Header{{Block: block, Producer: producer}})
-	}
-}
-
 // addRoster replaces a roster of the same version that no relay has taken.
 func (s *state) addRoster(content json.RawMessage) (*rosterEntry, error) {
 	entry := &rosterEntry{delivery: s.newDelivery(), content: slices.Clone(content)}
@@ -220,16 +210,14 @@ func (s *state) setRoot(key rootKey, root Hash) {
 
 // recordRead fails unless witness, which was read from source for producer, may be executed.
 func (s *state) recordRead(source target, witness Witness, producer PublicKey) error {
-	if source.epoch != s.current.epoch {
-		return newStaleEpochError(source.epoch, s.current.epoch)
-	}
 	if s.findProducer(witness.Block) != producer {
 		return newAPIError(http.StatusPreconditionFailed, errInstanceChanged, "the block's producer changed during the read")
 	}
 	return s.recordRoot(source, Header{witness.Block, producer, witness.Root})
 }
 
-// recordRoot fails if the block and its producer have another root than the one that source returned.
+// recordRoot fails if the block and its producer have another root than the one that source returned,
+// or after a rollback.
 func (s *state) recordRoot(source target, header Header) error {
 	if expected := s.findRoot(header.Block, header.Producer); expected != (Hash{}) && expected != header.WitnessRoot {
 		return newAPIError(http.StatusConflict, ErrWitnessConflict,
@@ -240,6 +228,9 @@ func (s *state) recordRoot(source target, header Header) error {
 		// A new process may have got the header during the request, and so without this root.
 		old := s.headers[index]
 		s.headers[index] = &headerEntry{delivery{sequence: old.sequence}, old.Header}
+	}
+	if source.epoch != s.current.epoch {
+		return newStaleEpochError(source.epoch, s.current.epoch)
 	}
 	return nil
 }

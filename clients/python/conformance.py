@@ -34,6 +34,11 @@ def run_command(session: Session, command: dict[str, Any]) -> dict[str, Any]:
             content, start = Path(command["path"]).read_bytes(), time.perf_counter()
             commitment = session.publish_witness(height, block_hash, content, timeout_s)
             return commitment | {"elapsed_s": time.perf_counter() - start}
+        case "sync":
+            heights = height, command["last_height"]
+            with open(command["path"], "wb") as file:
+                for witness in session.sync_witnesses(*heights, command["headers"], timeout_s):
+                    file.write(witness.data)
         case "read":
             buffer, start = buffers.pop() if buffers else None, time.perf_counter()
             witness = session.wait_for_witness(height, block_hash, buffer, timeout_s)

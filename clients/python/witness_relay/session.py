@@ -1,16 +1,18 @@
 """A validator's calls, which survive restarts and replacements of its relay."""
 
 import copy
+import json
 import threading
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from typing import Literal, Self, TypeVar
 
-from .client import Client, Json, RelayError, parse_json, read_witness
+from .client import Client, Json, RelayError, parse_error, parse_json, read_witness
 from .delivery import Delivery, describe_change
-from .state import Block, Entry, Target
+from .state import Block, Entry, Target, parse_header
 from .view import parse_hash
 
 Verdict = Literal["valid", "invalid", "error"]
@@ -23,9 +25,12 @@ RETRY_INTERVAL_S = 0.05
 POLL_INTERVAL_S = 1.0
 # The longest wait in one request, and so the time until a read notices a rollback.
 REQUEST_WAIT_S = 2.0
-# A publish waits for the relay's disk.
-PUBLISH_WAIT_S = 20.0
+# A publish and a range wait for the relay's disk.
+DISK_WAIT_S = 20.0
 DISK_BYTES_PER_S_MIN = 1 << 20
+# The heights of one request for a range. Their headers take 2 MiB.
+PAGE_HEIGHT_COUNT = 8192
+LINE_LEN_MAX = 4096
 
 
 @dataclass(frozen=True)
@@ -120,6 +125,32 @@ class Session:
 
         return self._run_call(self._state.target.epoch, timeout_s, read)
 
+    def sync_witnesses(
+        self,
+        first_height: int,
+        last_height: int,
+        headers: Iterable[Json] = (),
+        timeout_s: float = TIMEOUT_S,
+    ) -> Iterator[Witness]:
+        """Yield the witnesses of a range in order, final or not, which the relay fetches ahead.
+
+        `headers` select the blocks: a height without one must have exactly one posted header.
+        `timeout_s` applies to each witness, whose `data` is valid until the next one.
+        """
+        headers, epoch = list(map(parse_header, headers)), self._state.target.epoch
+        page: Iterator[Witness] = iter(())
+
+        def read_next(height: int, target: Target, _: float) -> Witness:
+            nonlocal page
+            # A page ends after its last height, and after an error.
+            if (witness := next(page, None)) is None:
+                heights = range(height, min(last_height + 1, height + PAGE_HEIGHT_COUNT))
+                witness = next(page := self._read_page(target, heights, headers, timeout_s))
+            return witness
+
+        for height in range(first_height, last_height + 1):
+            yield self._run_call(epoch, timeout_s, partial(read_next, height))
+
     def publish_witness(
         self,
         height: int,
@@ -133,14 +164,15 @@ class Session:
         repeat a call that has failed only with the same bytes.
         """
         block, body = (height, parse_hash(block_hash)), memoryview(witness).cast("B")
-        wait_s = PUBLISH_WAIT_S + len(body) / DISK_BYTES_PER_S_MIN
-        with self._lock:
-            self._state.require_root(block)
+        wait_s = DISK_WAIT_S + len(body) / DISK_BYTES_PER_S_MIN
 
         def publish(target: Target, _: float) -> Json:
             path = f"{format_path(block)}?epoch={target.epoch}"
             if producer := self._state.view.find_producer(height):
                 path += f"&producer={producer}"
+                # A relay that has lost its records would sign any bytes.
+                if root := self._state.find_root(block, producer):
+                    path += f"&witness_root={root}"
             with self._client.open_response("PUT", path, body, target.instance, wait_s) as response:
                 result: Json = parse_json(response.read())
             with self._lock:
@@ -175,6 +207,29 @@ class Session:
         such an invalid verdict.
         """
         self._deliver_entries(timeout_s, self._state.take_error, should_probe=True)
+
+    def _read_page(
+        self, target: Target, heights: range, headers: list[Json], timeout_s: float
+    ) -> Iterator[Witness]:
+        with self._lock:
+            headers = [self._state.build_header(it) for it in headers if it["height"] in heights]
+        request = {"first_height": heights[0], "last_height": heights[-1], "headers": headers}
+        path = f"/v1/sync?epoch={target.epoch}&timeout_ms={round(timeout_s * 1000)}"
+        body, wait_s, data = json.dumps(request).encode(), timeout_s + DISK_WAIT_S, None
+        with self._client.open_response("POST", path, body, target.instance, wait_s) as response:
+            for height in heights:
+                line = response.readline(LINE_LEN_MAX)
+                if not line.endswith(b"\n") and len(line) < LINE_LEN_MAX:
+                    raise RelayError(f"the response ended before height {height}", True)
+                if "error" in (item := parse_json(line)):
+                    raise parse_error(item["status"], item["error"])
+                if item["height"] != height:
+                    raise RelayError(f"invalid response: height {item['height']} is not {height}")
+                block, root = (height, item["block_hash"]), item["witness_root"]
+                data = read_witness(response, item["witness_len"], data)
+                with self._lock:
+                    self._state.record_root(target, block, item["producer"], root)
+                yield Witness(*block, root, data)
 
     def _poll_relay(self) -> None:
         """A relay that has lost its disk helps no peer until it has the view."""

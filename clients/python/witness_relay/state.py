@@ -90,19 +90,9 @@ class State:
     def add_headers(self, headers: Iterable[Json]) -> None:
         for header in list(map(parse_header, headers)):
             block = header["height"], header["block_hash"]
-            if root := header.pop("witness_root"):
+            if root := header.pop("witness_root", None):
                 append_item(self.roots, (block, header["producer"]), root, BLOCK_COUNT_MAX)
             append_item(self.headers, block, self.create_entry(header), BLOCK_COUNT_MAX)
-
-    def require_root(self, block: Block) -> None:
-        """Add the header of an own block whose root is known, so that no other bytes are signed.
-
-        The relay may have lost its records, and the standard library has no BLAKE3 to compare them.
-        """
-        producer = self.view.find_producer(block[0])
-        has_header = block in self.headers and self.find_producer(block) == producer
-        if not has_header and producer and self.find_root(block, producer):
-            self.add_headers([{"height": block[0], "block_hash": block[1], "producer": producer}])
 
     def add_roster(self, roster: Json) -> Entry:
         """Replace an equal roster, and one of the same version that no relay has taken."""
@@ -132,11 +122,10 @@ class State:
 
     def build_header(self, header: Json) -> Json:
         root = self.find_root((header["height"], header["block_hash"]), header["producer"])
-        return header | ({"witness_root": root} if root else {})
+        return ({"witness_root": root} if root else {}) | header
 
     def record_root(self, source: Target, block: Block, producer: str, root: str) -> None:
-        """Raise if the block and its producer have another root than the one from `source`."""
-        self.check_epoch(source.epoch)
+        """Raise if the block and its producer have another root, or after a rollback."""
         if (expected := self.find_root(block, producer)) not in (None, root):
             message = f"the relay has witness_root {root}, but the session has {expected}"
             raise create_api_error(409, "witness_conflict", message)
@@ -144,6 +133,7 @@ class State:
         if source != self.target and (header := self.headers.get(block)):
             # A new process may have got the header during the request, and so without this root.
             self.headers[block] = Entry(header.body, header.sequence)
+        self.check_epoch(source.epoch)
 
     def check_epoch(self, epoch: int) -> None:
         if epoch != self.target.epoch:
@@ -188,8 +178,7 @@ def parse_header(header: Json) -> Json:
         "height": check_unsigned(header["height"]),
         "block_hash": parse_hash(header["block_hash"]),
         "producer": parse_key(header["producer"]),
-        "witness_root": root and parse_hash(root),
-    }
+    } | ({"witness_root": parse_hash(root)} if root else {})
 
 
 def append_item(items: dict[Any, Any], key: object, value: object, count_max: int) -> None:

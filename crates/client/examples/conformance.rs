@@ -1,5 +1,6 @@
 //! The driver through which `tests/test_conformance.py` calls a `Session`. That file has the protocol.
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -27,6 +28,7 @@ enum Call {
     PutFinalized { height: u64 },
     Synchronize,
     Publish { height: u64, block_hash: Hash, path: PathBuf },
+    Sync { height: u64, last_height: u64, headers: Vec<PostedHeader>, path: PathBuf },
     Read { height: u64, block_hash: Hash, path: PathBuf },
 }
 
@@ -44,6 +46,13 @@ async fn run_call(session: &Session, call: Call, timeout: Duration) -> Result<Va
         Call::Publish { height, block_hash, path } => {
             let witness = std::fs::read(path).expect("the test has written the file").into();
             return Ok(json!(session.publish_witness(height, block_hash, witness, timeout).await?));
+        }
+        Call::Sync { height, last_height, headers, path } => {
+            let mut file = std::fs::File::create(path).expect("the test's directory is writable");
+            let mut range = session.client().sync_witnesses(height..=last_height, headers, timeout);
+            while let Some(witness) = range.read_witness().await? {
+                file.write_all(&witness.bytes).expect("the disk has space");
+            }
         }
         Call::Read { height, block_hash, path } => {
             let witness = session.wait_for_witness(height, block_hash, timeout).await?;

@@ -16,15 +16,16 @@ import (
 
 type command struct {
 	witnessrelay.Block
-	ID        int                   `json:"id"`
-	Call      string                `json:"call"`
-	TimeoutMs time.Duration         `json:"timeout_ms"`
-	View      witnessrelay.View     `json:"view"`
-	Headers   []witnessrelay.Header `json:"headers"`
-	Roster    json.RawMessage       `json:"roster"`
-	Result    witnessrelay.Verdict  `json:"result"`
-	Root      witnessrelay.Hash     `json:"witness_root"`
-	Path      string                `json:"path"`
+	ID         int                   `json:"id"`
+	Call       string                `json:"call"`
+	TimeoutMs  time.Duration         `json:"timeout_ms"`
+	View       witnessrelay.View     `json:"view"`
+	Headers    []witnessrelay.Header `json:"headers"`
+	Roster     json.RawMessage       `json:"roster"`
+	Result     witnessrelay.Verdict  `json:"result"`
+	Root       witnessrelay.Hash     `json:"witness_root"`
+	LastHeight uint64                `json:"last_height"`
+	Path       string                `json:"path"`
 }
 
 type object = map[string]any
@@ -93,6 +94,15 @@ func runCommand(session *witnessrelay.Session, c command) (object, error) {
 		start := time.Now()
 		commitment, err := session.PublishWitness(ctx, c.Block, witness)
 		return object{"witness_root": commitment.WitnessRoot, "producer": commitment.Producer, "elapsed_s": time.Since(start).Seconds()}, err
+	case "sync":
+		var content []byte
+		for witness, err := range session.SyncWitnesses(ctx, c.Height, c.LastHeight, c.Headers...) {
+			if err != nil {
+				return nil, errors.Join(err, os.WriteFile(c.Path, content, 0o600))
+			}
+			content = append(content, witness.Bytes...)
+		}
+		return object{}, os.WriteFile(c.Path, content, 0o600)
 	case "read":
 		var buffer []byte
 		select {

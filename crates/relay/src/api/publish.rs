@@ -25,6 +25,8 @@ pub(super) struct PublishQuery {
     timeout_ms: u64,
     /// No other key signs.
     producer: Option<PublicKey>,
+    /// No other bytes are signed.
+    witness_root: Option<Hash>,
     epoch: Option<u64>,
 }
 
@@ -56,6 +58,7 @@ pub(super) async fn put_witness(
     let started_at = Instant::now();
     let Path(block) = block.map_err(|error| error.with_signed(false))?;
     let producer = query.as_ref().ok().and_then(|query| query.0.producer);
+    let has_root = query.as_ref().is_ok_and(|query| query.0.witness_root.is_some());
     let result = async {
         let Query(query) = query?;
         let upload = receive_upload(&api, block, query, body?.0).await?;
@@ -69,7 +72,7 @@ pub(super) async fn put_witness(
         Err(error) => {
             let signed =
                 tokio::time::timeout(QUERY_TIMEOUT, is_signed(&api, block, producer)).await;
-            return Err(error.with_signed(signed.unwrap_or(true)));
+            return Err(error.with_signed(has_root || signed.unwrap_or(true)));
         }
     };
     api.relay.metrics.record_publish(started_at.elapsed());
@@ -106,6 +109,10 @@ async fn publish_upload(
     query: PublishQuery,
     upload: Upload,
 ) -> Result<VerifiedAnnouncement, ApiError> {
+    if let Some(root) = query.witness_root.filter(|root| *root != upload.witness_root) {
+        let message = format!("the bytes have witness_root {}, not {root}", upload.witness_root);
+        return Err(ApiError::new(Cause::WitnessConflict, message));
+    }
     // Without a durable commitment the relay could announce the witness, but not serve it.
     if api.relay.records.get_error().is_some() {
         api.sync_records().await?;
