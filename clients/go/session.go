@@ -45,10 +45,9 @@ type Session struct {
 // headers, oldest first, with the roots that it has persisted. The relay need not be running.
 func NewSession(client *Client, view View, headers ...Header) (*Session, error) {
 	s := &Session{client: client, state: newState(), inputLock: make(chan struct{}, 1), resultLock: make(chan struct{}, 1)}
-	if err := s.mergeView(view); err != nil {
+	if err := s.mergeView(view, headers); err != nil {
 		return nil, err
 	}
-	s.addHeaders(headers)
 	s.lifetime, s.endLifetime = context.WithCancelCause(context.Background())
 	s.epochCtx, s.endEpoch = context.WithCancelCause(s.lifetime)
 	go s.pollRelay()
@@ -68,21 +67,20 @@ func (s *Session) Close() {
 func (s *Session) PutChain(ctx context.Context, view View, headers ...Header) error {
 	return s.runCall(ctx, func() error {
 		epoch := s.view.Epoch
-		if err := s.mergeView(view); err != nil {
+		if err := s.mergeView(view, headers); err != nil {
 			return err
 		}
 		if view.Epoch > epoch {
 			s.endEpoch(newStaleEpochError(epoch, view.Epoch))
 			s.epochCtx, s.endEpoch = context.WithCancelCause(s.lifetime)
 		}
-		s.addHeaders(headers)
 		return nil
 	}, nil)
 }
 
 // PostHeaders posts headers, oldest first, which lets the relay deliver their witnesses.
 func (s *Session) PostHeaders(ctx context.Context, headers ...Header) error {
-	return s.runCall(ctx, func() error { s.addHeaders(headers); return nil }, nil)
+	return s.runCall(ctx, func() error { return s.addHeaders(headers) }, nil)
 }
 
 // PutRoster supplies a roster, in the JSON of PUT /v1/roster.

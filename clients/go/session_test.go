@@ -147,6 +147,22 @@ func TestFinalityWaitsForAnInvalidVerdictUntilItsTimeout(t *testing.T) {
 	}
 }
 
+func TestMissingProducerIsRefusedAndChangesNothing(t *testing.T) {
+	session, header := startSession(t, nil, nil), Header{Block: testHeader.Block}
+	for _, err := range []error{
+		session.PostHeaders(t.Context(), testHeader, header),
+		session.PutChain(t.Context(), View{Epoch: 1}, header),
+		session.PutChain(t.Context(), View{Epoch: 1, Turns: []Turn{{FirstHeight: 1, LastHeight: 2}}}),
+	} {
+		if !errors.Is(err, ErrInvalidRequest) {
+			t.Errorf("error %v, expected invalid_request", err)
+		}
+	}
+	if err := session.PutChain(t.Context(), View{Epoch: 0}); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestRootsAreBounded(t *testing.T) {
 	state := newState()
 	for height := range uint64(blockCountMax + 10) {

@@ -118,9 +118,9 @@ func (s *state) replaceInstance(previous target, instance string) {
 	}
 }
 
-func (s *state) mergeView(update View) error {
+func (s *state) mergeView(update View, headers []Header) error {
 	view, err := s.view.merge(update)
-	if err != nil {
+	if err = cmp.Or(err, checkHeaders(headers)); err != nil {
 		return err
 	}
 	if view.Epoch > s.current.epoch {
@@ -130,7 +130,7 @@ func (s *state) mergeView(update View) error {
 		s.headers = slices.DeleteFunc(s.headers, func(h *headerEntry) bool { return h.Height > view.FinalizedHeight })
 	}
 	s.view, s.viewDelivery = view, &delivery{}
-	return s.addFinality(view.FinalizedHeight)
+	return cmp.Or(s.addFinality(view.FinalizedHeight), s.addHeaders(headers))
 }
 
 func (s *state) addFinality(height uint64) error {
@@ -144,7 +144,10 @@ func (s *state) addFinality(height uint64) error {
 	return nil
 }
 
-func (s *state) addHeaders(headers []Header) {
+func (s *state) addHeaders(headers []Header) error {
+	if err := checkHeaders(headers); err != nil {
+		return err
+	}
 	latest := make(map[Block]uint64, len(headers))
 	for _, header := range headers {
 		if header.WitnessRoot != (Hash{}) {
@@ -155,6 +158,7 @@ func (s *state) addHeaders(headers []Header) {
 	}
 	s.headers = slices.DeleteFunc(s.headers, func(h *headerEntry) bool { return h.sequence < latest[h.Block] })
 	s.headers = keepLast(s.headers, blockCountMax)
+	return nil
 }
 
 // addRoster replaces a roster of the same version that no relay has taken.

@@ -1,6 +1,7 @@
 package witnessrelay
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"sort"
@@ -67,6 +68,9 @@ func insertTurn(turns []Turn, added Turn) ([]Turn, error) {
 		return nil, newAPIError(http.StatusBadRequest, ErrInvalidRequest,
 			"first_height %d is above last_height %d", added.FirstHeight, added.LastHeight)
 	}
+	if err := checkProducer(added.Producer, added.FirstHeight); err != nil {
+		return nil, err
+	}
 	var parts []Turn
 	appendPart := func(turn Turn, firstHeight, lastHeight uint64) {
 		if last := len(parts) - 1; last >= 0 && parts[last].Producer == turn.Producer && parts[last].Version == turn.Version {
@@ -103,6 +107,21 @@ func insertTurn(turns []Turn, added Turn) ([]Turn, error) {
 		appendPart(added, nextHeight, added.LastHeight)
 	}
 	return slices.Replace(turns, start, end, parts...), nil
+}
+
+// checkProducer refuses a field that was left at its zero value, with which no witness would match.
+func checkProducer(producer PublicKey, height uint64) error {
+	if producer == (PublicKey{}) {
+		return newAPIError(http.StatusBadRequest, ErrInvalidRequest, "the producer of height %d is missing", height)
+	}
+	return nil
+}
+
+func checkHeaders(headers []Header) (err error) {
+	for _, header := range headers {
+		err = cmp.Or(err, checkProducer(header.Producer, header.Height))
+	}
+	return err
 }
 
 func checkFinality(turns []Turn, height uint64) error {

@@ -46,7 +46,7 @@ func TestMergeKeepsTheHighestVersionOfEachHeight(t *testing.T) {
 func TestMergeDropsOnlyFinalTurns(t *testing.T) {
 	var update View
 	for height := range uint64(turnCountMax + 10) {
-		update.Turns = append(update.Turns, Turn{height, height, PublicKey{byte(height)}, 1})
+		update.Turns = append(update.Turns, Turn{height, height, PublicKey{1, byte(height)}, 1})
 	}
 	if _, err := (View{}).merge(update); !errors.Is(err, ErrInvalidRequest) {
 		t.Fatalf("error %v, expected invalid_request", err)

@@ -19,7 +19,9 @@ func main() {
 		log.Fatal("usage: validator API_ADDRESS TOKEN_FILE CHAIN_FILE < HEADERS")
 	}
 	var view witnessrelay.View
-	check(json.Unmarshal(must(os.ReadFile(os.Args[3])), &view))
+	chain := json.NewDecoder(must(os.Open(os.Args[3])))
+	chain.DisallowUnknownFields()
+	check(chain.Decode(&view))
 	client := must(witnessrelay.NewClient(os.Args[1], string(must(os.ReadFile(os.Args[2])))))
 	session := must(witnessrelay.NewSession(client, view))
 	defer session.Close()
