@@ -25,9 +25,12 @@ const CHUNKS_PER_BATCH: u32 = 4;
 /// A batch for a shared buffer is copied at once, in 0.25 ms, so it pins no memory.
 const CHUNKS_PER_COPY: u32 = 32;
 
-/// A response that has overtaken the download lets chunks accumulate for this long, instead of
-/// waking itself and its client for each one.
-const BATCH_INTERVAL: Duration = Duration::from_millis(10);
+/// A response that has overtaken the download lets chunks accumulate, instead of waking itself and
+/// its client for each one. It waits for the download's remaining time divided by this, within the
+/// bounds below, so that little is left to write after the last chunk.
+const BATCH_INTERVAL_DIVISOR: u32 = 8;
+const BATCH_INTERVAL_MIN: Duration = Duration::from_millis(4);
+const BATCH_INTERVAL_MAX: Duration = Duration::from_millis(40);
 
 /// A response waits for a missing chunk until its `timeout_ms` ends, and at least this long.
 const CHUNK_WAIT_MIN: Duration = Duration::from_secs(2);
@@ -39,6 +42,8 @@ pub(super) struct WitnessReader {
     is_streamed: bool,
     deadline: Instant,
     next_index: u32,
+    /// When the first batch was taken.
+    first_batch_at: Option<Instant>,
     batch: VecDeque<VerifiedChunk>,
     stored: StoredReader,
     slot: Arc<ResponseSlot>,
@@ -73,6 +78,7 @@ impl WitnessReader {
             is_streamed,
             deadline,
             next_index: 0,
+            first_batch_at: None,
             batch,
             stored: StoredReader::default(),
             slot,
@@ -116,6 +122,7 @@ impl WitnessReader {
             self.batch = self.fetch_batch(count_max, started_at).await?.into();
             self.slot.mark_idle(IdleCause::Client);
         }
+        self.first_batch_at.get_or_insert_with(Instant::now);
         Ok(())
     }
 
@@ -158,7 +165,9 @@ impl WitnessReader {
                     self.slot.mark_idle(IdleCause::Download);
                 }
                 // The last chunk changes the state, which ends this wait at once.
-                let batch_deadline = Instant::now() + BATCH_INTERVAL;
+                let elapsed = self.first_batch_at.map_or(Duration::ZERO, |time| time.elapsed());
+                let batch_deadline = Instant::now()
+                    + compute_batch_interval(elapsed, next_index, commitment.get_chunk_count());
                 let batch =
                     api.wait_for_block(block, Interest::State, batch_deadline, query, || ());
                 // A body that was evicted or damaged has that state too, before any download.
@@ -183,5 +192,27 @@ impl WitnessReader {
         }
         let deadline = self.deadline.max(first_call_at + CHUNK_WAIT_MIN);
         self.stored.read_batch(api, commitment, next_index, deadline).await
+    }
+}
+
+/// Extrapolates from the time `elapsed` in which a response has taken `read_count` chunks.
+fn compute_batch_interval(elapsed: Duration, read_count: u32, chunk_count: u32) -> Duration {
+    let remaining = (elapsed / read_count.max(1)).saturating_mul(chunk_count - read_count);
+    (remaining / BATCH_INTERVAL_DIVISOR).clamp(BATCH_INTERVAL_MIN, BATCH_INTERVAL_MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batch_interval_follows_the_remaining_time_of_the_download() {
+        for (elapsed_ms, read_count, expected_ms) in
+            [(0, 0, 4), (100, 160, 40), (400, 800, 10), (475, 950, 4), (48, 480, 6)]
+        {
+            let interval =
+                compute_batch_interval(Duration::from_millis(elapsed_ms), read_count, 960);
+            assert_eq!(interval.as_millis(), expected_ms, "{read_count} in {elapsed_ms} ms");
+        }
     }
 }
