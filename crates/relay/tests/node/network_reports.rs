@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::fs;
 
 use rustix::process::Signal;
-use witness_client::network_report::{FindingKind, MemberStatus, NetworkReport};
+use tokio::io::AsyncWriteExt;
+use witness_client::network_report::{AccusationReport, FindingKind, MemberStatus, NetworkReport};
 use witness_commitment::SecretKey;
 use witness_protocol::Message;
 use witness_protocol::wire::{
@@ -199,6 +200,33 @@ async fn queries_are_limited_and_leave_the_connections_alone() {
     network.assert_no_blame().await;
     let (exit_code, text) = run_command(&network[0], "network report --block-count 65");
     assert!(exit_code == 5 && text.contains("it must be 1 to 64"), "{text}");
+}
+
+#[tokio::test]
+async fn shows_whom_a_member_blames_except_its_private_peers() {
+    let mut network = Network::create_managed(3, &["eu"]);
+    let private_key = SecretKey::from_bytes([9; 32]);
+    network[0].config.network.private_peers.push(private_key.get_public_key());
+    futures_util::future::join_all(network.nodes[..2].iter_mut().map(TestNode::start)).await;
+    let address = network[0].get_peer_address().address;
+    for key in [private_key, read_identity_key(&network[2])] {
+        let endpoint = create_endpoint(&key);
+        let mut session = endpoint.dial(address.as_str(), network[0].identity).await.unwrap();
+        session.stream.write_all(&[0xff; 4]).await.unwrap();
+        let expected = ("malformed_frame", key.get_public_key());
+        wait_until("the peer is blamed", async || {
+            network[0].list_offenses().await.contains(&expected)
+        })
+        .await;
+    }
+
+    let expected = AccusationReport {
+        offender: network[2].identity,
+        kind: "malformed_frame".into(),
+        accusers: vec![network[0].identity],
+    };
+    assert_eq!(create_report(&network[1]).await.accusations, [expected]);
+    assert_eq!(network[1].list_offenses().await, []);
 }
 
 #[tokio::test]
