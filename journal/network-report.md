@@ -37,7 +37,14 @@ A member that does not answer counts as infinite. With one member down, *last* i
 ## The producer's own timeline
 
 Recipients already offer everything that they hold to the origin, until shortly after their majority is complete. The timeline records the first complete offer of each. No frame was added.
-For a private producer at 40 Mbit/s it showed 8,861 ms, and the report's last member 8,859 ms. With regions it is a lower bound, because recipients are near.
+For a private producer at 40 Mbit/s it showed 8,861 ms, and the report's last member 8,859 ms. The guess was that with regions it is a lower bound, because recipients are near. The simulator refuted that,
+since an offer waits for its interval and travels back. In `scenarios/failures/busiest-restart.toml`:
+
+| Block | Recipients that reported | The last of them, ms | The last due relay held it, ms |
+|--:|--:|--:|--:|
+| 1 | 48 of 48 | 878 | 830 |
+| 2 | 43 of 71 | 1,209 | 964 |
+| 3 | 48 of 48 | 1,038 | 1,006 |
 
 ## Measurements
 
