@@ -33,7 +33,8 @@ impl Archives {
     /// The archives of the node's own region go first, in its private order.
     pub fn new(regions: &Regions) -> Self {
         let (roster, region_count) = (regions.get_roster(), regions.count_regions());
-        let archives = roster.nodes.iter().filter(|node| node.is_archive);
+        // A gateway keeps every height too, and can fetch those that its group has never had.
+        let archives = roster.nodes.iter().filter(|node| node.is_archive || node.is_gateway);
         let identities = Vec::from_iter(archives.map(|node| node.identity));
         let candidates = ((0..region_count).cycle().skip(regions.get_own_region()))
             .take(region_count)

@@ -42,8 +42,10 @@ impl Shares {
         for members in group_by_region(roster) {
             let region_period = period.min(members.len());
             for (index, position) in members.iter().zip(first_position..) {
-                let remainder = (position % region_period) as u8;
-                shares[*index] = Share { period: region_period as u8, remainder };
+                // A gateway may feed another group, which cannot search for holders here.
+                let period = if roster.nodes[*index].is_gateway { 1 } else { region_period };
+                shares[*index] =
+                    Share { period: period as u8, remainder: (position % period) as u8 };
             }
             if region_period == period {
                 first_position += members.len();
@@ -58,11 +60,7 @@ impl Shares {
 
     /// Returns `None` unless the roster lists `identity`.
     pub fn is_holder(&self, identity: &PublicKey, height: u64) -> Option<bool> {
-        let index = self.roster.find_index(identity)?;
-        let Share { period, remainder } = self.shares[index];
-        Some(
-            self.roster.nodes[index].is_gateway
-                || height % u64::from(period) == u64::from(remainder),
-        )
+        let Share { period, remainder } = self.shares[self.roster.find_index(identity)?];
+        Some(height % u64::from(period) == u64::from(remainder))
     }
 }

@@ -419,12 +419,7 @@ impl Strategy for Swarm {
             }
             Shortfall::Holder { height } => {
                 self.search.report_height(now, height);
-                let is_gateway = |swarm: &Self, it: &PublicKey| {
-                    swarm.regions.get_roster().find_node(it).is_some_and(|node| node.is_gateway)
-                };
-                // Only a gateway can fetch what its group has never had.
-                self.search_every_region(now, is_gateway)
-                    | self.search_every_region(now, |swarm, it| swarm.has_share(it, height))
+                self.search_every_region(now, |swarm, it| swarm.has_share(it, height))
             }
             Shortfall::Archive => self.archives.add_targets(now),
             Shortfall::Recipients => {
