@@ -41,13 +41,18 @@ pub(crate) fn list_roster_warnings(
     }
     let mut upstream_identities = network.upstream_peers.iter().map(|peer| peer.identity);
     warnings.extend(upstream_identities.find(|it| roster.find_node(it).is_some()).map(|it| {
-        format!("upstream peer {it} is in this node's own roster: expected one of another network")
+        format!(
+            "upstream peer {it} is in this node's own roster: remove it from network.upstream_peers"
+        )
     }));
     if roster.nodes.len() > 1 && roster.nodes.iter().filter(|it| it.is_gateway).count() == 1 {
-        warnings.push("the roster has one gateway, without which the group gets no witness".into());
+        warnings.push(format!("the roster has one gateway, without which the group gets no witness: add a second, see {MANUAL}"));
     }
     if has_producer && roster.is_follower_group() {
-        warnings.push("this follower has a producer key, but cannot publish to validators".into());
+        warnings.push(
+            "a follower cannot publish to validators: remove producer_key_files and [signer]"
+                .into(),
+        );
     }
     warnings
 }

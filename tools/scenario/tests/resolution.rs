@@ -33,6 +33,8 @@ fn new_branch_keeps_the_schedule_and_finality_stays_below_it() {
 
 #[test]
 fn errors_name_the_key_and_the_cause() {
+    const FOLLOWERS: &str = "[[groups]]\nregion = 'eu'\nnode_count = 3\nfollower_group = 'a'
+        [[follower_groups]]\nname = 'a'";
     let fault = |body: &str| format!("[[faults]]\n{body}");
     for (chain, rest, expected) in [
         ("block_cuont = 1", String::new(), "unknown field `block_cuont`"),
@@ -55,6 +57,11 @@ fn errors_name_the_key_and_the_cause() {
         ("", fault("kind = 'pause'\nnodes = { indexes = [4] }"), "indexes: 4 is out of range"),
         ("", fault("kind = 'pause'\nnodes = {}"), "expected indexes alone"),
         ("", fault("kind = 'pause'\nnodes = { indexes = [0, 1, 2, 3] }"), "no node can produce"),
+        ("", "[[follower_groups]]\nname = 'a'".into(), "no entry of groups names \"a\""),
+        ("", format!("{FOLLOWERS}\ngateway_count = 4"), "gateway_count: 4 is out of range"),
+        ("", format!("{FOLLOWERS}\nupstream = 'a'"), "upstream: follower group \"a\" is not one"),
+        ("producer_indexes = [5]", FOLLOWERS.into(), "because it is a follower"),
+        ("", format!("{FOLLOWERS}\n[[rosters]]\nomitted_indexes = [4, 5]"), "one gateway of each"),
     ] {
         let message = Plan::parse(&build_text(4, chain, &rest)).unwrap_err().to_string();
         assert!(message.contains(expected), "{message:?} lacks {expected:?}");

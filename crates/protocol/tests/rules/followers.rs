@@ -122,7 +122,7 @@ fn follower_reads_a_final_witness_that_its_group_has_never_had() {
     network.hosts[reader].wipe_disk();
     network.restart_node(reader);
     network.submit_header(reader, &block);
-    for _ in 0..3 {
+    for _ in 0..2 {
         network.demand_witness(reader, &block);
         network.advance_time(1000);
     }

@@ -1,6 +1,7 @@
 //! The relay's promises in virtual time, under conditions that the corpus rarely or never draws.
 
 mod catch_up;
+mod followers;
 mod incomplete_witnesses;
 mod links;
 mod meshes;
