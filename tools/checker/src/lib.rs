@@ -22,6 +22,7 @@ use witness_scenario::{Plan, ScenarioError};
 
 pub use breakdown::{Breakdown, Laggard, Phase, Shares};
 pub use checks::followers::FollowerGroupReport;
+pub use checks::syncs::SyncReport;
 pub use due::Exemption;
 pub use history::*;
 pub use latency::BlockReport;

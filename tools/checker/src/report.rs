@@ -43,6 +43,8 @@ pub struct Report {
     /// One entry for each block and follower group that is due for it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub follower_groups: Vec<FollowerGroupReport>,
+    #[serde(default)]
+    pub syncs: Vec<crate::SyncReport>,
     /// `None` if no block has a receiver with a timeline.
     #[serde(default)]
     pub breakdown: Option<Breakdown>,
@@ -75,6 +77,7 @@ impl Report {
         blame::check_blame(run, &mut violations);
         flooding::check_flooding(run, &mut violations);
         admission::check_admission(run, &mut violations);
+        let syncs = crate::checks::syncs::check_syncs(run, &mut violations);
         let retained_witness_count = retention::check_retention(run, &mut violations);
 
         let (mut blocks, mut replaced_blocks) = (Vec::<BlockReport>::new(), Vec::new());
@@ -115,6 +118,7 @@ impl Report {
             clock_offsets: history.clock_offsets.clone(),
             blocks,
             replaced_blocks,
+            syncs,
             follower_groups,
             breakdown: breakdown.finish(),
         }

@@ -45,6 +45,7 @@ pub enum Rule {
     FailedPublish,
     LostPublish,
     LostWitness,
+    UnfinishedSync,
     WrongBytesAfterRestart,
     FloodCapExceeded,
     RemovedNodeAdmitted,
@@ -64,6 +65,7 @@ impl Rule {
             Self::MissedDeadline
             | Self::MissedBound
             | Self::LostWitness
+            | Self::UnfinishedSync
             | Self::Undelivered
             | Self::LateHeader
             | Self::LateSchedule

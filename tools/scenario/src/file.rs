@@ -43,6 +43,8 @@ pub struct Scenario {
     pub reorgs: Vec<ReorgSection>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rosters: Vec<RosterSection>,
+    #[serde(default, skip_serializing_if = "crate::HistorySection::is_empty")]
+    pub history: crate::HistorySection,
 }
 
 impl Scenario {

@@ -50,6 +50,7 @@ impl Plan {
         let (blocks, schedule_updates) = build_chain(&scenario, &regions, &nodes, &disruptions)?;
         let plan = Self { scenario, regions, links, nodes, blocks, schedule_updates, disruptions };
         plan.check_rosters()?;
+        plan.check_history()?;
         Ok(plan)
     }
 
@@ -171,7 +172,9 @@ impl Plan {
         let observed_changes_ms = (changes_ms.chain([last_header_ms]))
             .filter(|&change_ms| change_ms <= last_publish_ms + extension_ms_max);
         let end_ms = observed_changes_ms.fold(last_publish_ms, i64::max) + RECOVERY_MS;
-        end_ms.max(last_publish_ms + self.get_deadline_ms())
+        end_ms
+            .max(last_publish_ms + self.get_deadline_ms())
+            .max(self.find_sync_end_ms().unwrap_or(0))
     }
 
     /// Returns when the node's validator gets the block's header. `selections` has the nodes of

@@ -52,7 +52,7 @@ impl Plan {
                 .collect(),
             private_peer_count: node.private_peers.len() as u32,
             name: None,
-            is_archive: false,
+            is_archive: self.is_archive(node.index),
             is_gateway: node.is_gateway(),
         };
         let is_listed =

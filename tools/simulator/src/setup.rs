@@ -115,8 +115,13 @@ impl Setup {
         self.plan.scenario.relay.memory_cache_mib.unwrap_or(DEFAULT_MEMORY_CACHE_MIB) << 20
     }
 
-    pub fn get_disk_cache_bytes(&self) -> u64 {
-        self.plan.scenario.relay.disk_cache_mib.unwrap_or(DEFAULT_DISK_CACHE_MIB) << 20
+    pub fn get_disk_cache_bytes(&self, node: usize) -> u64 {
+        match self.plan.is_archive(node) {
+            true => u64::MAX,
+            false => {
+                self.plan.scenario.relay.disk_cache_mib.unwrap_or(DEFAULT_DISK_CACHE_MIB) << 20
+            }
+        }
     }
 
     pub fn get_tcp_settings(&self) -> TcpSettings {

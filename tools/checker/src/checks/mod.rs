@@ -8,3 +8,4 @@ pub(crate) mod flooding;
 pub(crate) mod followers;
 pub(crate) mod integrity;
 pub(crate) mod retention;
+pub(crate) mod syncs;

@@ -135,6 +135,8 @@ pub enum Client {
     Validator,
     /// One of the scenario's `readers`.
     Reader,
+    /// One of the scenario's `history.syncs`.
+    Sync,
 }
 
 /// A relay's timeline of one block. Times count from the announcement.

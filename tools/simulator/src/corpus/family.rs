@@ -32,6 +32,8 @@ pub enum Family {
     TenGigabit,
     /// Half of the nodes in three follower groups, with failures and attacks in every network.
     Followers,
+    /// Nodes read old blocks from archives, with failures and attacks.
+    History,
 }
 
 impl Family {
@@ -61,7 +63,7 @@ impl Family {
             Self::Reference => 1.3 * floor_ms,
             Self::Small => floor_ms + 200.0,
             Self::Failures => 1050.0,
-            Self::Attacks | Self::EverySecond | Self::Followers => 1200.0,
+            Self::Attacks | Self::EverySecond | Self::History | Self::Followers => 1200.0,
             Self::Sentries => 1300.0,
             Self::Mesh => 1500.0,
             Self::Sustained => 1100.0,

@@ -6,6 +6,7 @@
 mod disruptions;
 mod family;
 mod followers;
+mod history;
 mod measurement;
 mod networks;
 mod scenario;

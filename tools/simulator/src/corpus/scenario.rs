@@ -9,6 +9,7 @@ use witness_scenario::{
 
 use super::disruptions::{add_disruptions, choose_item};
 use super::followers::add_follower_groups;
+use super::history::{HISTORY_BLOCK_COUNT, HISTORY_WITNESS_KIB, add_history};
 use super::networks::{Network, list_regions};
 use super::{Case, Family};
 use crate::calibration::FRAMING_FACTOR;
@@ -43,7 +44,7 @@ pub fn draw_plan(family: Family, seed: u32, node_count_max: usize) -> Plan {
 
 /// Every tenth seed has 1,000 nodes. The others have 100 to 1,000, with a median of 180.
 fn draw_node_count(family: Family, seed: u32, rng: &mut impl Rng) -> usize {
-    if family.is_overloaded() || family == Family::Sustained {
+    if family.is_overloaded() || matches!(family, Family::Sustained | Family::History) {
         rng.random_range(100..=LONG_CASE_NODE_COUNT_MAX)
     } else if seed % 10 == 9 {
         Case::NODE_COUNT_MAX
@@ -58,6 +59,7 @@ fn draw_scenario(family: Family, node_count: usize, rng: &mut impl Rng) -> Scena
         Family::Failures | Family::EverySecond => Some(0.0),
         Family::Sentries | Family::Mesh | Family::Followers => Some(1.0 / 3.0),
         Family::Attacks => Some(1.0),
+        Family::History => Some(1.0 / 3.0),
         _ => None,
     };
     let follower_count = if family == Family::Followers { node_count / 2 } else { 0 };
@@ -81,6 +83,9 @@ fn draw_scenario(family: Family, node_count: usize, rng: &mut impl Rng) -> Scena
     }
     if follower_count > 0 {
         add_follower_groups(&mut scenario, follower_count, rng);
+    }
+    if family == Family::History {
+        add_history(&mut scenario, rng);
     }
     let sizes_kib = draw_witness_sizes_kib(family, &scenario, rng);
     let chain = &mut scenario.chain;
@@ -138,6 +143,9 @@ fn draw_witness_sizes_kib(family: Family, scenario: &Scenario, rng: &mut impl Rn
     match family {
         Family::Reference | Family::TenGigabit => vec![FULL_WITNESS_KIB; 3],
         Family::Small => (0..4).map(|_| rng.random_range(5 * 1024..=20 * 1024)).collect(),
+        Family::History => {
+            (0..HISTORY_BLOCK_COUNT).map(|_| rng.random_range(HISTORY_WITNESS_KIB)).collect()
+        }
         Family::Sustained => vec![FULL_WITNESS_KIB; SUSTAINED_BLOCK_COUNT],
         _ if family.is_overloaded() => {
             [&[FULL_WITNESS_KIB; OVERLOAD_BLOCK_COUNT][..], &RECOVERY_WITNESSES_KIB].concat()

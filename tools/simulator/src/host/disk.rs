@@ -210,7 +210,9 @@ impl Host {
             // A producer's own witnesses are stored whatever the size of the cache.
             let own_key = self.setup.keys.producers[context.node];
             let is_own = |commitment: &Commitment| commitment.producer == own_key;
-            for id in self.disk.list_evictions(self.setup.get_disk_cache_bytes(), is_own) {
+            for id in
+                self.disk.list_evictions(self.setup.get_disk_cache_bytes(context.node), is_own)
+            {
                 self.disk.delete_body(now, id);
                 relay.handle_event(now, Event::BodyLost(id));
             }

@@ -10,6 +10,7 @@ mod publisher;
 mod reads;
 mod recorder;
 mod relay;
+mod sync;
 mod usage;
 mod validator;
 
@@ -46,6 +47,7 @@ pub enum HostEvent {
     /// The end of `crash_after_publish`'s delay.
     KillProducer,
     StartProbe(Box<ProbeTask>),
+    SyncTick,
     /// Dropped if that process has ended, and deferred while it is paused.
     Relay {
         start_count: usize,
@@ -98,6 +100,7 @@ pub struct Host {
     interner: interner::Interner,
     disk: disk::Disk,
     validator: validator::Validator,
+    sync: sync::SyncClient,
     rng: ChaCha8Rng,
     load: NodeLoad,
     /// Empty without `Options::has_timelines`.
@@ -127,6 +130,7 @@ impl Host {
             interner: interner::Interner::default(),
             disk: disk::Disk::new(&setup),
             validator: validator::Validator::default(),
+            sync: sync::SyncClient::default(),
             rng: ChaCha8Rng::from_seed(setup.plan.derive_seed("host", &[node])),
             recorder: Recorder::new(setup.clone(), node),
             setup,
@@ -137,11 +141,13 @@ impl Host {
     pub fn start(&mut self, context: &mut Context) {
         context.schedule_event(self.rng.random_range(0..STARTUP_SPREAD), HostEvent::StartProcess);
         self.schedule_chain_inputs(context);
+        self.schedule_sync(context);
         for task in ProbeTask::list_routine(&self.setup.plan, context.node) {
             self.schedule_probe(task, context);
         }
         let capacity_mib =
-            self.setup.get_memory_cache_bytes().max(self.setup.get_disk_cache_bytes()) >> 20;
+            self.setup.get_memory_cache_bytes().max(self.setup.get_disk_cache_bytes(context.node))
+                >> 20;
         self.recorder
             .record_event(context.now, witness_checker::Event::CacheConfigured { capacity_mib });
     }
@@ -184,6 +190,7 @@ impl Process for Host {
             HostEvent::Network(event) => self.stack.handle_event(event, context),
             HostEvent::StartProcess => self.restart_process(context),
             HostEvent::StartProbe(task) => self.start_probe(*task, context),
+            HostEvent::SyncTick => self.handle_sync_tick(context),
             HostEvent::KillProducer => self.kill_producer(context),
             HostEvent::Relay { start_count, event } if start_count == self.start_count => {
                 self.handle_relay_event(event, context);

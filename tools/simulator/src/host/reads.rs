@@ -37,8 +37,8 @@ pub struct Reads {
 }
 
 impl Reads {
-    pub(super) fn has_validator_read(&self, sequence: usize) -> bool {
-        self.active.iter().any(|read| (read.sequence, read.client) == (sequence, Client::Validator))
+    pub(super) fn has_read(&self, sequence: usize, client: Client) -> bool {
+        self.active.iter().any(|read| (read.sequence, read.client) == (sequence, client))
     }
 }
 
@@ -112,6 +112,8 @@ impl Host {
             .record_event(context.now, HistoryEvent::WitnessRead { block, client, content });
         if client == Client::Validator {
             self.start_execution(block, Hash(content.root), context);
+        } else if client == Client::Sync {
+            self.finish_sync_read(context);
         }
     }
 
@@ -197,7 +199,7 @@ impl Host {
         }
         let (sequence, client) = (read.sequence, read.client);
         read.hasher = ContentHasher::default();
-        if client == Client::Reader || state == WitnessState::Pruned {
+        if client != Client::Validator || state == WitnessState::Pruned {
             relay.reads.active.remove(index);
         }
         self.record_failed_read(now, sequence, client, &state.to_string());

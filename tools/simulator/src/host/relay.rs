@@ -95,7 +95,9 @@ impl Host {
         self.start_count += 1;
         let stored = self.disk.load_state();
         self.recorder.record_start(now, &stored);
-        let node = Node::new(0, self.setup.build_node_config(index, self.start_count), stored);
+        let mut node = Node::new(0, self.setup.build_node_config(index, self.start_count), stored);
+        let retention_blocks = self.setup.plan.scenario.history.retention_blocks;
+        node.configure_history(0, retention_blocks.map(u64::from), false);
         let engine: Box<dyn Engine<SymbolicChunks>> = match &self.fault_handle {
             None => Box::new(node),
             Some(handle) => {
@@ -333,7 +335,7 @@ impl Host {
             }
             Action::Persist(record) => self.persist_record(record, context),
             Action::StoreBody { commitment, .. } => {
-                if commitment.witness_len <= self.setup.get_disk_cache_bytes() {
+                if commitment.witness_len <= self.setup.get_disk_cache_bytes(context.node) {
                     let event = RelayEvent::BodyQueued(Box::new(commitment));
                     self.schedule_relay_event(now + BODY_WRITE_DELAY, event, context);
                 }
@@ -347,7 +349,10 @@ impl Host {
             Action::CommitmentAccepted(announcement) => {
                 self.recorder.record_acceptance(now, announcement.commitment);
             }
-            Action::StateChanged { block, .. } => self.advance_reads(Some(block), context),
+            Action::StateChanged { block, .. } => {
+                self.advance_reads(Some(block), context);
+                self.start_sync_read(context);
+            }
             Action::ChunksReadable(block) => {
                 self.progressed_at = now;
                 self.advance_reads(Some(block), context);

@@ -267,7 +267,7 @@ impl Host {
                 relay.call_node(now, |node, now| node.add_header(now, header));
                 self.recorder.record_event(now, HistoryEvent::HeaderSubmitted { block });
                 if self.validator.unread_blocks.contains(&block)
-                    && !relay.reads.has_validator_read(block)
+                    && !relay.reads.has_read(block, Client::Validator)
                 {
                     self.start_read(block, Client::Validator, context);
                 }

@@ -119,7 +119,7 @@ impl ConfigInputs<'_> {
             cache_mib: config
                 .storage
                 .memory_cache_mib
-                .max(config.storage.disk_cache_mib.unwrap_or(0))
+                .max(config.storage.disk_cache_mib.unwrap_or(u32::MAX))
                 .into(),
         })
     }
@@ -193,6 +193,8 @@ impl ConfigInputs<'_> {
             settings.memory_cache_mib.unwrap_or(memory_cache_mib).try_into()?;
         storage.disk_cache_mib =
             Some(settings.disk_cache_mib.unwrap_or(disk_cache_mib).try_into()?);
+        storage.disk_cache_mib.take_if(|_| plan.is_archive(node.index));
+        storage.retention_blocks = plan.scenario.history.retention_blocks;
         Ok(())
     }
 }

@@ -7,13 +7,14 @@ mod buffer_pool;
 mod chain_state;
 mod publisher;
 mod readers;
+mod sync;
 mod witness;
 
 use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::FutureExt;
-use futures_util::future::try_join_all;
+use futures_util::future::{join, try_join_all};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until};
 use witness_checker::{Client, Content, Event};
@@ -62,7 +63,7 @@ pub async fn run_validator(run: &Run, relay: &Relay) -> Result<()> {
     };
     let updates = plan.schedule_updates.iter().map(|update| validator.follow_schedule(update));
     let blocks = plan.blocks.iter().map(|block| validator.follow_block(block));
-    let readers = readers::run_readers(run, relay).map(Ok);
+    let readers = join(readers::run_readers(run, relay), sync::run_sync(run, relay)).map(Ok);
     let (rosters, restarts) = (validator.follow_rosters(), validator.follow_restarts());
     tokio::try_join!(try_join_all(updates), rosters, try_join_all(blocks), readers, restarts)
         .map(drop)
