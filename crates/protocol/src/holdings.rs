@@ -16,6 +16,14 @@ const REFRESH_US: u64 = 5 * SECOND_US;
 const REPLY_TIMEOUT_US: u64 = 500 * MILLISECOND_US;
 /// The pages of one peer. Beyond it, the one with the oldest request is dropped.
 const PAGES_MAX: usize = 16;
+/// A holder that has sent no chunk this long after a request is used only if there is no other, until
+/// it sends one or `SILENCE_MEMORY_US` has passed.
+const SILENCE_US: u64 = 700 * MILLISECOND_US;
+const SILENCE_MEMORY_US: u64 = 30 * SECOND_US;
+/// Two batches of archives are dialed and asked in this time.
+const ARCHIVE_WAIT_US: u64 = 2 * SECOND_US;
+/// The archives are still connected for this long after they were needed.
+const ARCHIVE_LIFETIME_US: u64 = 30 * SECOND_US;
 /// A peer's chunk pays for one part in this many of its length, as in that peer's provisional budget.
 const REFUND_DIVISOR: u64 = 64;
 
@@ -31,6 +39,8 @@ struct Page {
 struct Peer {
     pages: BTreeMap<u64, Page>,
     oldest_height: Option<u64>,
+    /// The first request for a chunk since the latest chunk.
+    unanswered_at: Option<Timestamp>,
     /// This node's requests for pages. The peer answers twice as many.
     page_requests: TokenBucket<16, 4>,
     page_replies: TokenBucket<32, 8>,
@@ -54,6 +64,8 @@ pub(crate) struct Holdings {
     /// The connections that have the extension.
     peers: PeerMap<Peer>,
     requests: Vec<(PeerKey, HoldingsRequest)>,
+    /// Since when and until when the archives have been needed without a long pause.
+    archive_period: Option<(Timestamp, Timestamp)>,
 }
 
 impl Holdings {
@@ -100,11 +112,26 @@ impl Holdings {
                 }
             }
         }
+        let is_responsive = |key: &PeerKey| {
+            let silent_us = self.peers[*key].unanswered_at.map_or(0, |at| now - at);
+            !(SILENCE_US..SILENCE_MEMORY_US).contains(&silent_us)
+        };
+        if holders.iter().any(is_responsive) {
+            holders.retain(is_responsive);
+        }
         match holders.is_empty() {
             false => Holders::Known(holders),
             true if is_pending => Holders::Pending,
             true => Holders::Unknown,
         }
+    }
+
+    /// Notes that the archives are needed. Returns true while their pages may still be on the way.
+    pub fn await_archives(&mut self, now: Timestamp) -> bool {
+        self.archive_period.take_if(|(_, latest_at)| now >= *latest_at + ARCHIVE_LIFETIME_US);
+        let (first_at, latest_at) = self.archive_period.get_or_insert((now, now));
+        *latest_at = now;
+        now < *first_at + ARCHIVE_WAIT_US
     }
 
     pub fn take_requests(&mut self) -> Vec<(PeerKey, HoldingsRequest)> {
@@ -133,12 +160,16 @@ impl Holdings {
 
     /// Counts a request of `frame_len` bytes for a witness that is not live.
     pub fn charge_request(&mut self, now: Timestamp, peer: PeerKey, frame_len: u64) {
-        self.peers.get_mut(peer).into_iter().for_each(|it| it.unpaid_bytes.charge(now, frame_len));
+        let Some(peer) = self.peers.get_mut(peer) else { return };
+        peer.unpaid_bytes.charge(now, frame_len);
+        peer.unanswered_at.take_if(|at| now >= *at + SILENCE_MEMORY_US);
+        peer.unanswered_at.get_or_insert(now);
     }
 
     pub fn refund_chunk(&mut self, peer: PeerKey, chunk_len: u64) {
-        let refund_bytes = chunk_len / REFUND_DIVISOR;
-        self.peers.get_mut(peer).into_iter().for_each(|it| it.unpaid_bytes.refund(refund_bytes));
+        let Some(peer) = self.peers.get_mut(peer) else { return };
+        peer.unpaid_bytes.refund(chunk_len / REFUND_DIVISOR);
+        peer.unanswered_at = None;
     }
 
     /// Returns the lowest height that any peer has claimed to hold.

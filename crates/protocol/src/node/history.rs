@@ -19,6 +19,9 @@ pub const PREFETCH_BLOCKS_MAX: usize = 128;
 const PREFETCH_MEMORY_DIVISOR: u64 = 2;
 /// The blocks of one range whose commitments are looked up at a time: two seconds of lookups.
 const PREFETCH_LOOKUPS_MAX: usize = 32;
+/// With fewer holders, a prefetch dials the archives: one connection cannot fill a long path, and its
+/// peer may be faulty.
+const HOLDER_COUNT_MIN: usize = 3;
 /// Beyond it, the lowest prefetched body is forgotten, and leaves memory like any other.
 const PREFETCHED_BLOCKS_MAX: usize = 1024;
 /// The bodies that one maintenance removes, so that a lowered retention delays no live block.
@@ -30,6 +33,8 @@ const BACKFILL_HEIGHT_COUNT: u64 = limits::COMMITMENTS_MAX as u64 / 2;
 pub(super) struct History {
     pub holdings: Holdings,
     retention_blocks: Option<u64>,
+    /// A roster lists another node as an archive.
+    has_other_archives: bool,
     /// Present at an archive.
     backfill: Option<Backfill>,
     /// The epoch and the finalized height that an archive applies once it has caught up.
@@ -54,11 +59,13 @@ impl<S: ChunkScheme> Node<S> {
         self.update_retained_count();
     }
 
-    /// Makes this node an archive if a roster says so. No later roster reverts that.
-    pub(super) fn apply_archive_entry(&mut self, now: Timestamp) {
-        let mut rosters = self.peers.get_rosters().iter_rosters();
-        if rosters.any(|it| it.find_node(&self.config.identity).is_some_and(|it| it.is_archive)) {
-            drop(rosters);
+    /// Notes the archives of the rosters. Once this node is one, no later roster reverts that.
+    pub(super) fn apply_archive_entries(&mut self, now: Timestamp) {
+        let nodes = self.peers.get_rosters().iter_rosters().flat_map(|roster| &roster.nodes);
+        let (own, others): (Vec<_>, Vec<_>) =
+            nodes.filter(|it| it.is_archive).partition(|it| it.identity == self.config.identity);
+        self.history.has_other_archives = !others.is_empty();
+        if !own.is_empty() {
             self.enable_archive(now);
         }
     }
@@ -198,10 +205,25 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     fn find_holders(&mut self, now: Timestamp, height: u64) -> Holders {
-        let is_source = |peer| self.peers.get_role(peer) != PeerRole::Observer;
+        let is_source = |peer| {
+            self.peers.get_role(peer) != PeerRole::Observer
+                && self.peers.is_in_good_standing(now, peer)
+        };
         let holders = self.history.holdings.find_holders(now, height, is_source);
         for (peer, request) in self.history.holdings.take_requests() {
             self.send_message(peer, Message::HoldingsRequest(request));
+        }
+        let is_scarce = match &holders {
+            Holders::Known(peers) => peers.len() < HOLDER_COUNT_MIN,
+            Holders::Pending => false,
+            Holders::Unknown => true,
+        };
+        if is_scarce && self.history.has_other_archives {
+            self.topology.report_shortfall(now, Shortfall::Archive);
+            // A download without a holder stalls, and then makes the neighbors fetch the witness too.
+            if self.history.holdings.await_archives(now) && holders == Holders::Unknown {
+                return Holders::Pending;
+            }
         }
         holders
     }

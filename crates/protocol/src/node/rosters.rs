@@ -128,7 +128,7 @@ impl<S: ChunkScheme> Node<S> {
         }
         self.store.set_needs_ready_peer(self.is_follower());
         self.store.set_witness_limits(now, limits);
-        self.apply_archive_entry(now);
+        self.apply_archive_entries(now);
         let is_starting = self.store.get_waiting_for().is_some();
         self.transfers.set_config(self.topology.apply_rosters(
             now,
