@@ -24,6 +24,10 @@ enum Step {
     Publish(u8),
     AddHeader(u8),
     Demand(u8),
+    Prefetch(Vec<u8>),
+    Release(u8),
+    Import(u8, bool),
+    ConfigureHistory(Option<u8>, bool),
     Pin(u8),
     SubmitVerdict(u8, bool),
     Finalize(Height),
@@ -67,6 +71,8 @@ enum PeerMessage {
     Reject(u8, Indexes),
     Withdraw(u8),
     Standby(u8, bool),
+    HoldingsRequest(Height),
+    HoldingsReply(Height, ProgressFields),
     Chunk {
         progress: ProgressFields,
         chunk: u8,
@@ -269,6 +275,14 @@ fn build_message(message: PeerMessage, now: Timestamp) -> Option<Message<RawChun
         PeerMessage::Standby(witness, is_standby) => {
             Message::Standby(Standby { id: get_id(witness), is_standby })
         }
+        PeerMessage::HoldingsRequest(index) => {
+            Message::HoldingsRequest(HoldingsRequest { page_index: index.get_value() })
+        }
+        PeerMessage::HoldingsReply(index, progress) => Message::HoldingsReply(HoldingsReply {
+            page_index: index.get_value(),
+            oldest_height: None,
+            offsets: progress.build_progress(now).chunks,
+        }),
         PeerMessage::Withdraw(witness) => Message::Withdraw(get_id(witness)),
         PeerMessage::Chunk { progress, chunk, index, delivery } => {
             let chunks = &FIXTURE.get_witness(progress.witness).chunks;
@@ -395,7 +409,18 @@ fn apply_step(driver: &mut NodeDriver, connections: &mut Vec<ConnectionId>, step
             driver.node.add_header(now, Header { height, block_hash, producer });
         }
         Step::Demand(witness) => driver.node.demand_witness(now, get_block(witness)),
+        Step::Prefetch(witnesses) => driver
+            .node
+            .prefetch_witnesses(now, &Vec::from_iter(witnesses.into_iter().map(get_block))),
+        Step::Release(witness) => driver.node.release_witness(now, get_block(witness)),
+        Step::ConfigureHistory(retention_blocks, is_archive) => {
+            driver.node.configure_history(now, retention_blocks.map(u64::from), is_archive)
+        }
         // The calls below may be refused; they must not panic.
+        Step::Import(witness, has_signature) => {
+            let supplied = has_signature.then(|| FIXTURE.get_witness(witness).announcement);
+            let _ = driver.node.prepare_import(now, get_block(witness), supplied);
+        }
         Step::Pin(witness) => {
             let commitment = get_commitment(witness);
             let pin = Pin {

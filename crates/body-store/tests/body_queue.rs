@@ -284,3 +284,22 @@ fn lists_an_own_file_as_evictable_only_once_it_is_final() {
         }
     }
 }
+
+#[test]
+fn full_archive_evicts_nothing_also_once_the_core_no_longer_calls_it_one() {
+    let root = tempfile::tempdir().unwrap();
+    let bodies = [1, 2, 3].map(|height| Body::build(height, OTHER_KEY));
+    let store = Store::open(root.path());
+    store.core.lock().is_archive = true;
+    bodies[..2].iter().for_each(|body| store.receive_body(body));
+    store.assert_reports([Report::Stored(1), Report::Stored(2)]);
+    drop(store);
+
+    let store = Store::open(root.path());
+    store.receive_body(&bodies[2]);
+    store.assert_reports([Report::StorageError, Report::Lost(3)]);
+    assert!(store.queue.get_error().unwrap().contains("the archive fills"));
+    store.publish_body(&Body::build(4, OWN_KEY)).unwrap();
+    store.queue.cache.remove_excess_bodies();
+    bodies[..2].iter().for_each(|body| store.assert_serves(body));
+}

@@ -34,9 +34,15 @@ pub(crate) fn request_chunks<S: ChunkScheme>(
     }
     let ids: Vec<_> =
         table.list_transfers().iter().filter(|it| !it.is_complete()).map(|it| it.id).collect();
+    let is_prefetch_paused =
+        crate::transfers::history::is_prefetch_paused(now, &live_ids, table, outbox);
     for id in ids {
         let has_memory = table.bodies.find_body(&id).is_some();
         let Some(transfer) = table.find_transfer_mut(&id) else { continue };
+        if is_prefetch_paused && transfer.lifecycle.is_prefetch && !transfer.lifecycle.is_live() {
+            transfer.lifecycle.record_wait(now);
+            continue;
+        }
         transfer.availability.release_offers(now);
         // Memory is reserved only once there is something to put into it.
         let needs_memory = !has_memory

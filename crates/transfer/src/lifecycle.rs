@@ -36,6 +36,8 @@ pub(crate) struct Lifecycle {
     /// How often the download has been found stalled since its latest chunk.
     stall_count: u32,
     has_stalled: bool,
+    /// The download is part of a range, which pauses for a timely live witness.
+    pub is_prefetch: bool,
 }
 
 /// What decides the class of a transfer, besides its own history.
@@ -69,6 +71,7 @@ impl Lifecycle {
             completed_at: None,
             stall_count: 0,
             has_stalled: false,
+            is_prefetch: false,
         }
     }
 

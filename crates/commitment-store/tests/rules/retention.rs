@@ -290,3 +290,24 @@ fn final_commitments_at_the_limit_do_not_refuse_a_publish() {
     let error = network.get_store(0).check_publish(get_block(&sign_block(1000))).err();
     assert_eq!(error, Some(PublishError::StoreFull { limit: COUNT_MAX }));
 }
+
+#[test]
+fn archive_keeps_more_final_commitments_with_bodies_than_the_limit() {
+    let mut network = start_small_line(1);
+    let block_count = 3 * COUNT_MAX;
+    // Every second block has no body, and gives way once the store is full.
+    for (index, block) in (1..=block_count as u64).map(sign_block).enumerate() {
+        network.get_store(0).check_publish(get_block(&block)).unwrap();
+        network.publish_block(block);
+        network.call_store(0, |store, now| {
+            store.set_body_held(block.commitment.compute_id(), index % 2 == 0);
+            store.set_retained_bodies(index / 2 + 1, true);
+            store.set_finalized_height(now, block.commitment.height);
+        });
+    }
+    network.call_store(0, |store, now| store.set_finalized_height(now, 5000));
+    let heights = Vec::from_iter(network.hosts[0].disk.commitments.keys().map(|key| key.height));
+    let held_count = heights.iter().filter(|height| *height % 2 == 1).count();
+    assert_eq!(held_count, block_count / 2);
+    assert!((COUNT_MAX / 2..=COUNT_MAX).contains(&(heights.len() - held_count)), "{heights:?}");
+}

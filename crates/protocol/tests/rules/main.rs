@@ -13,6 +13,7 @@ mod floods;
 mod followers;
 mod forecast_floods;
 mod harness;
+mod history;
 mod missed_witnesses;
 mod old_blocks;
 mod peer_isolation;

@@ -8,7 +8,24 @@ use witness_primitives::{PeerKey, Timestamp};
 use witness_wire::{ChunkScheme, ChunkSummary, LinkReport, Progress};
 
 use super::Transfers;
-use crate::outbox::Output;
+use crate::outbox::{Outbox, Output};
+use crate::table::Table;
+
+/// Returns true if a prefetch requests nothing now, because the only live download can fill the downlink
+/// and is within its deadline. Otherwise it gets the share of any other old witness, so it never starves.
+pub(crate) fn is_prefetch_paused<S: ChunkScheme>(
+    now: Timestamp,
+    live_ids: &[CommitmentId],
+    table: &Table<S>,
+    outbox: &Outbox<S>,
+) -> bool {
+    let [id] = live_ids else { return false };
+    table.find_transfer(id).is_some_and(|live| {
+        let transfer_us = f64::from(live.get_chunk_count()) * outbox.links.get_download_chunk_us();
+        transfer_us > outbox.timing.queue_us as f64
+            && live.lifecycle.get_age_us(now) < outbox.timing.deadline_us
+    })
+}
 
 impl<S: ChunkScheme> Transfers<S> {
     /// Opens the download of `block` as a demanded one, and returns false if there is no room. Each of
@@ -34,6 +51,7 @@ impl<S: ChunkScheme> Transfers<S> {
             return false;
         };
         admission.add_demand(now, block, true);
+        transfer.lifecycle.is_prefetch = true;
         let chunks = ChunkSummary::build_full(commitment.get_chunk_count());
         let progress = Progress { link: LinkReport::default(), id, chunks, is_origin: false };
         holders

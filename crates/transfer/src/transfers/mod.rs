@@ -1,7 +1,7 @@
 //! The crate's interface. It passes each event to the component that owns the rule.
 
 mod frames;
-mod history;
+pub(crate) mod history;
 mod queries;
 mod timers;
 mod witnesses;

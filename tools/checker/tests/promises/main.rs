@@ -9,4 +9,5 @@ mod flooding;
 mod followers;
 mod integrity;
 mod retention;
+mod syncs;
 mod usage;

@@ -25,7 +25,7 @@ pub struct Network {
     pub(super) tasks: BTreeMap<(Timestamp, u64), (usize, u64, Task)>,
     pub(super) endpoints: BTreeMap<ConnectionId, Endpoint>,
     /// Every commitment that was published or announced.
-    pub(super) commitments: BTreeMap<CommitmentId, Commitment>,
+    pub commitments: BTreeMap<CommitmentId, Commitment>,
     /// What a validator supplies again after its relay has started.
     pub schedule_updates: Vec<ScheduleUpdate>,
 }

@@ -1,0 +1,158 @@
+//! The prefetch of a range, at open and at final heights, and an archive's backfill.
+
+use std::sync::Arc;
+
+use witness_protocol::wire::{Extensions, HoldingsRequest};
+
+use crate::harness::*;
+
+/// Commitments without bodies are removed 1,024 heights below finality.
+const DISTANT_FINALITY: u64 = 5000;
+
+/// Puts `block` on the disk of a stopped node.
+fn store_block(network: &mut Network, node: usize, block: &Block) {
+    network.commitments.insert(block.get_commitment_id(), block.get_commitment());
+    let host = &mut network.hosts[node];
+    host.stored.apply_record(Record::Store(StoreRecord::Commitment(*block.announcement)));
+    let chunks = block.chunks.iter().map(|chunk| chunk.to_raw()).collect();
+    host.stored_bodies.insert(block.get_commitment_id(), chunks);
+}
+
+/// Reads `blocks` in order as the API does, for up to `timeout_ms`. Returns how many it has read.
+fn read_range(network: &mut Network, node: usize, blocks: &[Block], timeout_ms: u64) -> usize {
+    blocks.iter().for_each(|block| network.submit_header(node, block));
+    let ids = Vec::from_iter(blocks.iter().map(Block::get_block_id));
+    let mut read_count = 0;
+    for _ in 0..timeout_ms / 10 {
+        while blocks.get(read_count).is_some_and(|block| network.is_delivered(node, block)) {
+            network.call_node(node, |core, now| core.release_witness(now, ids[read_count]));
+            read_count += 1;
+        }
+        if read_count == blocks.len() {
+            break;
+        }
+        network.call_node(node, |core, now| core.prefetch_witnesses(now, &ids[read_count..]));
+        network.advance_time(10);
+    }
+    read_count
+}
+
+fn generate_blocks(last_height: u64, witness_len: usize) -> Vec<Block> {
+    (1..=last_height).map(|height| Block::new(PRODUCER, height, witness_len)).collect()
+}
+
+/// The requests exceed the holder's budgets, and witnesses this small pay for none of them.
+#[test]
+fn range_of_tiny_witnesses_stays_within_the_budgets_of_both_ends() {
+    let (mut network, blocks) =
+        (Network::configure_mesh(3, &[(0, 2), (1, 2)]), generate_blocks(9900, 1));
+    blocks.iter().for_each(|block| store_block(&mut network, 0, block));
+    (0..3).for_each(|node| network.start_node(node));
+    network.advance_time(10_000);
+    network.record_messages(2);
+    assert!(read_range(&mut network, 2, &blocks, 4000) >= 4000);
+    assert_eq!(read_range(&mut network, 2, &blocks, 40_000), blocks.len());
+    let is_query = |it: &RawMessage| matches!(it, Message::Offer(offer) if offer.is_query);
+    assert_eq!(network.hosts[2].count_sent(is_query), 0);
+    for node in 0..3 {
+        assert_eq!(network.get_node(node).get_counters().useless_bytes_received, 0, "node {node}");
+    }
+}
+
+#[test]
+fn range_arrives_from_a_holder_without_the_extension_despite_false_holdings() {
+    let (mut network, blocks) =
+        (Network::configure_mesh(3, &[(0, 2), (1, 2)]), generate_blocks(30, 100 * KIB));
+    blocks.iter().for_each(|block| store_block(&mut network, 0, block));
+    network.hosts[0].config.extensions =
+        Extensions(Extensions::SUPPORTED.0 & !Extensions::HISTORY.0);
+    network.set_filter(1, |_, message| {
+        if let Message::HoldingsReply(reply) = message {
+            reply.offsets.full_word_count = u32::MAX;
+        }
+        true
+    });
+    let mut network = network.start();
+    assert_eq!(read_range(&mut network, 2, &blocks, 10_000), blocks.len());
+    network.assert_no_evidence();
+}
+
+#[test]
+fn flood_of_holdings_requests_gets_few_replies_and_is_useless() {
+    let mut network = Network::start_line(2);
+    network.record_messages(0);
+    for page_index in (0..1000).chain([u64::MAX]) {
+        network.inject_message(1, 0, &Message::HoldingsRequest(HoldingsRequest { page_index }));
+    }
+    network.advance_time(500);
+    let reply_count = network.hosts[0].count_sent(|it| matches!(it, Message::HoldingsReply(_)));
+    assert!((32..40).contains(&reply_count), "reply_count is {reply_count}");
+    assert!(network.get_peer(0, 1).useless_bytes_received > 900 * 13);
+    // The sender has not asked for these replies.
+    assert!(network.get_peer(1, 0).useless_bytes_received > 0);
+}
+
+#[test]
+fn final_range_delivers_neither_side_on_which_the_peers_disagree() {
+    let (mut network, block) =
+        (Network::configure_mesh(3, &[(0, 2), (1, 2)]), Block::new(PRODUCER, 1, KIB));
+    let sides = [block.build_conflict(), block];
+    for (node, side) in sides.iter().enumerate() {
+        store_block(&mut network, node, side);
+    }
+    network
+        .hosts
+        .iter_mut()
+        .for_each(|it| it.stored.store.finalized_height = Some(DISTANT_FINALITY));
+    let mut network = network.start();
+    assert!(
+        sides.iter().all(|it| read_range(&mut network, 2, std::slice::from_ref(it), 3000) == 0)
+    );
+    let state = network.get_node(2).get_prefetch_state(sides[0].get_block_id());
+    assert_eq!(state, WitnessState::Equivocated);
+}
+
+#[test]
+fn final_range_delivers_only_the_side_that_the_node_had_accepted() {
+    let (mut network, block) = (Network::configure_line(2), Block::new(PRODUCER, 1, KIB));
+    network.hosts[1]
+        .stored
+        .apply_record(Record::Store(StoreRecord::Commitment(*block.announcement)));
+    store_block(&mut network, 0, &block.build_conflict());
+    network
+        .hosts
+        .iter_mut()
+        .for_each(|it| it.stored.store.finalized_height = Some(DISTANT_FINALITY));
+    let mut network = network.start();
+    network.call_node(1, |core, now| core.set_finalized_height(now, DISTANT_FINALITY + 1));
+    assert_eq!(network.get_state(1, &block), WitnessState::Pruned);
+    assert_eq!(read_range(&mut network, 1, &[block.build_conflict()], 5000), 0);
+    assert_eq!(network.get_accepted(1, &block), Some(block.get_commitment()));
+}
+
+#[test]
+fn archive_fetches_the_witnesses_of_final_headers_and_counts_those_that_nobody_has() {
+    let (mut network, blocks) = (Network::configure_managed(3), generate_blocks(40, 100 * KIB));
+    blocks[..30].iter().for_each(|block| store_block(&mut network, 0, block));
+    network
+        .hosts
+        .iter_mut()
+        .for_each(|it| it.stored.store.finalized_height = Some(DISTANT_FINALITY));
+    let mut network = network.start();
+    let mut roster = Roster::clone(&Network::build_roster(2, 0..3));
+    roster.nodes[2].is_archive = true;
+    network.call_node(2, |core, now| core.update_roster(now, Arc::new(roster))).unwrap();
+    blocks.iter().for_each(|block| network.submit_header(2, block));
+    network.advance_time(15_000);
+    let expected =
+        HistoryReport { oldest_height: Some(1), archive: true, missing_witness_count: 10 };
+    assert_eq!(network.get_node(2).describe_history(), expected);
+
+    // A later attempt finds what a peer has since imported.
+    network.crash_node(1);
+    blocks[30..].iter().for_each(|block| store_block(&mut network, 1, block));
+    network.start_node(1);
+    network.advance_time(25_000);
+    assert_eq!(network.get_node(2).describe_history().missing_witness_count, 0);
+    assert_eq!(network.hosts[2].stored_bodies.len(), blocks.len());
+}
