@@ -38,6 +38,8 @@ pub(crate) struct Lifecycle {
     has_stalled: bool,
     /// The download is part of a range, which pauses for a timely live witness.
     pub is_prefetch: bool,
+    /// Its holders were known, so it has opened without a query.
+    pub skips_query: bool,
 }
 
 /// What decides the class of a transfer, besides its own history.
@@ -72,6 +74,7 @@ impl Lifecycle {
             stall_count: 0,
             has_stalled: false,
             is_prefetch: false,
+            skips_query: false,
         }
     }
 

@@ -193,8 +193,9 @@ fn insert_chunk<S: ChunkScheme>(
             .forecasts
             .list_origins()
             .for_each(|peer| transfer.availability.schedule_offer(peer));
-        // So does a peer that fetches old witnesses for this node.
-        if !transfer.lifecycle.has_been_live() {
+        // So does a peer that fetches old witnesses for this node, which needs a query.
+        let has_queried = !transfer.lifecycle.skips_query || transfer.lifecycle.has_stalled();
+        if has_queried && !transfer.lifecycle.has_been_live() {
             let peers: Vec<_> =
                 transfer.availability.list_exchanges().map(|(peer, _)| peer).collect();
             peers.into_iter().for_each(|peer| transfer.availability.schedule_offer(peer));

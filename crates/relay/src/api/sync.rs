@@ -36,6 +36,8 @@ use crate::waiters::Interest;
 pub(super) const SYNC_CALLS_MAX: usize = 4;
 /// How often a waiting call lets the core open further downloads.
 const PREFETCH_INTERVAL: Duration = Duration::from_millis(20);
+/// A disk that live blocks alone overload delays each witness by at most this much.
+const WRITE_BACKLOG_WAIT_MAX: Duration = Duration::from_secs(2);
 /// While witnesses are ready, it does so after this many of them, or after a large one.
 const WITNESSES_PER_PREFETCH: u64 = 8;
 const BYTES_PER_PREFETCH: u64 = 1 << 20;
@@ -147,11 +149,12 @@ impl RangeReader {
     /// Waits for the next witness, and returns its line, or `None` after the last one.
     async fn start_witness(&mut self) -> Result<Option<Bytes>, ApiError> {
         let Some(height) = self.heights.next() else { return Ok(None) };
-        let deadline = WaitQuery { timeout_ms: self.timeout_ms }.compute_deadline();
         // A sync that is faster than the disk would lose the writes of this relay's share.
-        while self.api.relay.body_queue.has_write_backlog() && Instant::now() < deadline {
+        let wait_end = Instant::now() + WRITE_BACKLOG_WAIT_MAX;
+        while self.api.relay.body_queue.has_write_backlog() && Instant::now() < wait_end {
             tokio::time::sleep(PREFETCH_INTERVAL / 4).await;
         }
+        let deadline = WaitQuery { timeout_ms: self.timeout_ms }.compute_deadline();
         let (commitment, line) = self.wait_for_witness(height, deadline).await?;
         self.unprefetched_bytes +=
             commitment.witness_len.max(BYTES_PER_PREFETCH / WITNESSES_PER_PREFETCH);

@@ -157,6 +157,24 @@ async fn range_delivers_only_the_one_block_that_a_header_names() {
 }
 
 #[tokio::test]
+async fn waiting_ranges_are_limited_and_end_with_their_client_or_their_epoch() {
+    let (mut network, blocks) = (Network::start_line(1).await, generate_blocks(2));
+    publish_blocks(&network[0], &blocks[..1]).await;
+    let mut ranges = Vec::from_iter((0..4).map(|_| open_range(&network[0], &blocks, 10 * TIMEOUT)));
+    for range in &mut ranges {
+        assert_reads(range, &blocks[..1]).await;
+    }
+    let error =
+        open_range(&network[0], &blocks, Duration::ZERO).read_witness().await.err().unwrap();
+    assert_eq!(error.code(), Some("too_many_reads"));
+    ranges.clear();
+    let mut range = open_range(&network[0], &blocks, TIMEOUT);
+    assert_reads(&mut range, &blocks[..1]).await;
+    network[0].roll_back(0).await;
+    assert_eq!(range.read_witness().await.err().unwrap().code(), Some("stale_epoch"));
+}
+
+#[tokio::test]
 async fn retention_keeps_a_number_of_final_heights() {
     let (mut network, blocks) = (Network::create_line(1), generate_blocks(30));
     network[0].config.storage.retention_blocks = Some(10);

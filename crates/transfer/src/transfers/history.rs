@@ -57,6 +57,7 @@ impl<S: ChunkScheme> Transfers<S> {
         holders
             .iter()
             .for_each(|peer| _ = transfer.receive_progress(now, *peer, &progress, outbox));
+        transfer.lifecycle.skips_query = !holders.is_empty();
         transfer.has_invited_peers = !holders.is_empty();
         transfer.invite_peers_once(now, outbox);
         true
