@@ -5,9 +5,9 @@ use rand::seq::index::sample;
 use witness_scenario::{HistorySection, Scenario, SyncSection};
 
 pub const HISTORY_BLOCK_COUNT: usize = 10;
-pub const HISTORY_WITNESS_KIB: std::ops::RangeInclusive<u64> = 16 * 1024..=24 * 1024;
+pub const HISTORY_WITNESS_KIB: std::ops::RangeInclusive<u64> = 8 * 1024..=12 * 1024;
 /// Three or four witnesses.
-const MEMORY_CACHE_MIB: u64 = 80;
+const MEMORY_CACHE_MIB: u64 = 40;
 const ARCHIVE_COUNT: usize = 3;
 const SYNC_COUNT: usize = 2;
 /// The syncs start with this block, and read the blocks that have left memory and the retention by then.
