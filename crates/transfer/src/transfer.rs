@@ -136,9 +136,9 @@ impl Transfer {
         match link.exchanges_forecasts() {
             true => self.is_scattering(),
             false => {
-                self.scatter.is_some()
-                    && scatter::is_target(link)
-                    && !self.queue.has_excess_chunks(peer)
+                let is_recipient = scatter::is_target(link) && !self.queue.has_excess_chunks(peer);
+                // One reply of a witness that is held back would spread, and take a body's memory at every node.
+                self.scatter.is_some() && (is_recipient || self.is_held_back)
             }
         }
     }

@@ -181,6 +181,11 @@ impl<S: ChunkScheme> Node<S> {
         self.peers.get_rosters().get_max_witness_len(height)
     }
 
+    /// Returns true while a published witness waits for most peers to finish earlier ones.
+    pub fn is_held_back(&self, id: &CommitmentId) -> bool {
+        self.transfers.is_held_back(id)
+    }
+
     pub fn get_config(&self) -> &NodeConfig {
         &self.config
     }

@@ -1,23 +1,25 @@
 //! `PUT /v1/witnesses/{block}`: hash, record, sign, announce, and store, in that order.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::extract::State;
 use witness_body_store::BodySource;
 use witness_client::types::CommitmentBody;
-use witness_commitment::{Commitment, Hash, PublicKey, VerifiedAnnouncement};
+use witness_commitment::{Commitment, CommitmentId, Hash, PublicKey, VerifiedAnnouncement};
 use witness_protocol::{BlockId, CommitmentKey, Event, PublishError, PublishTarget, WaitingFor};
 
 use super::extract::{Path, Query, WaitQuery};
 use super::signing_status::{QUERY_TIMEOUT, describe_unrecorded_block};
-use super::upload::{Upload, WitnessBody, check_witness_len, receive_witness};
+use super::upload::{Reservation, Upload, WitnessBody, check_witness_len, receive_witness};
 use super::{Api, ApiError, ApiState, Cause, describe_commitment, run_blocking};
 use crate::engine_handle::RelayNode;
 use crate::signer::Signer;
 use crate::storage::SignError;
+
+const BACKLOG_RECHECK_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy, Default, serde::Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -165,24 +167,34 @@ async fn publish_upload(
 
     // Serving waits for the commitment's fsync, so that goes to the disk before the body.
     let record_result = api.sync_records().await;
-    let relay = api.relay.clone();
+    let (relay, chunks) = (api.relay.clone(), upload.chunks);
     let body_result = run_blocking(move || {
         let result = relay.body_queue.store_body(
             &commitment,
-            &upload.chunks,
+            &chunks,
             Some(&announcement),
             BodySource::Publish,
         );
-        // This releases the upload's parts of the memory budget and of the disk.
-        drop((upload, reservation));
+        drop(reservation);
         result
     });
-    api.watch_write(body_result).await.map_err(|error| {
+    let body_result = api.watch_write(body_result).await;
+    tokio::spawn(release_memory(api.clone(), commitment.compute_id(), upload.reservation));
+    body_result.map_err(|error| {
         ApiError::storage_failed(format!("the witness is signed, but cannot be stored: {error}"))
     })?;
     record_result?;
     tracing::info!(block.height, %block.block_hash, commitment.witness_len, "witness published");
     Ok(announcement)
+}
+
+/// Returns a witness's part of the upload budget once the core no longer holds it back. So a backlog
+/// makes further uploads wait, where it would otherwise displace the waiting witnesses to disk.
+async fn release_memory(api: Arc<Api>, id: CommitmentId, reservation: Reservation) {
+    while api.relay.engine.query_node(|node| node.is_held_back(&id)) {
+        tokio::time::sleep(BACKLOG_RECHECK_INTERVAL).await;
+    }
+    drop(reservation);
 }
 
 /// Fails if `producer`, a key of this relay, may have signed `block` with another signing record than

@@ -18,7 +18,7 @@ use witness_os::buffer_pool::PartialBuffer;
 
 use super::{ApiError, Cause};
 
-/// Memory for witnesses that are not yet on disk: two of 60 MiB, or one of any size. More wait.
+/// Memory for witnesses that are not yet on disk, or are held back in a backlog: two of 60 MiB, or one of any size. More wait.
 const BUDGET_BYTES: u32 = 128 << 20;
 
 /// A silent upload holds its part of the budget this long, or only briefly if another one waits.
@@ -94,7 +94,7 @@ impl UploadBudget {
     }
 }
 
-struct Reservation {
+pub(super) struct Reservation {
     bytes: OwnedSemaphorePermit,
     overflow_slot: Option<OwnedSemaphorePermit>,
 }
@@ -103,7 +103,7 @@ pub(super) struct Upload {
     pub(super) witness_len: u64,
     pub(super) witness_root: Hash,
     pub(super) chunks: Vec<VerifiedChunk>,
-    _reservation: Reservation,
+    pub(super) reservation: Reservation,
 }
 
 /// Rejects an empty witness, and one longer than `len_max`.
@@ -139,7 +139,7 @@ pub(super) async fn receive_witness(
     }
     check_witness_len(witness_len, len_max)?;
     let (witness_root, chunks) = hasher.finish_witness().await;
-    Ok(Upload { witness_len, witness_root, chunks, _reservation: reservation })
+    Ok(Upload { witness_len, witness_root, chunks, reservation })
 }
 
 /// Returns the next bytes of a request's body, or `None` at its end. Fails if the client is silent.

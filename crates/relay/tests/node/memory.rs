@@ -1,5 +1,7 @@
 //! The relay's resident memory.
 
+use std::time::Duration;
+
 use crate::support::*;
 
 #[tokio::test]
@@ -18,4 +20,24 @@ async fn releases_the_memory_of_a_witness_that_exceeded_the_cache() {
         network[0].read_memory_kib("VmRSS") < initial_kib + (32 << 10)
     })
     .await;
+}
+
+/// The link carries 1 MB a second. Two witnesses are in transfer, and two fill the upload budget.
+#[tokio::test]
+async fn backlog_delays_a_publish_only_while_a_peer_takes_the_earlier_witnesses() {
+    let mut network = Network::create_managed(2, &["eu"]);
+    network[0].config.network.uplink_mbit = Some(8);
+    network.start_all().await;
+    let blocks = Vec::from_iter((1..=5).map(|height| Block::generate(height, 45 << 20)));
+    for block in &blocks[..4] {
+        network[1].post_header(block).await;
+        network[0].publish_witness(block).await.unwrap();
+    }
+    let mut publish = Box::pin(network[0].publish_witness(&blocks[4]));
+    assert!(tokio::time::timeout(Duration::from_secs(2), &mut publish).await.is_err());
+    network[1].send_signal(rustix::process::Signal::KILL);
+    publish.await.unwrap();
+    for block in &blocks {
+        network[0].assert_delivers(block).await;
+    }
 }

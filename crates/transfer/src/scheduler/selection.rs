@@ -23,10 +23,8 @@ const REFILL_SHARE: f64 = 0.2;
 const TIMEOUT_SHARE_MIN: f64 = 0.25;
 /// At most this part of a witness counts as its last chunks, which bounds the duplicates of a small one.
 const LAST_CHUNKS_SHARE_MAX: f64 = 0.125;
-/// The multiple of the usual queue that requests may build at one peer, if replies wait for cores.
-const CPU_LIMITED_QUEUE_FACTOR: f64 = 2.0;
-/// A link that carries a chunk in less time is faster than an event loop.
-const EVENT_LOOP_CHUNK_US: f64 = 150.0;
+/// The multiple of the usual queue that a starved node may build at one peer.
+const STARVED_QUEUE_FACTOR: f64 = 2.0;
 /// The chunks of one peer that one round compares. It bounds the work of a round.
 const CANDIDATES_MAX: usize = 256;
 
@@ -190,9 +188,7 @@ impl Scheduler {
         let missing_count = f64::from(availability.get_missing_count());
         // The replies to a starved node wait for its own cores, and not at its peers.
         let is_starved = links.is_starved() && !links.is_downlink_congested();
-        // So do those of a backlog that the link cannot have caused.
-        let is_overloaded = self.has_backlog && links.get_download_chunk_us() < EVENT_LOOP_CHUNK_US;
-        let queue_factor = if is_starved || is_overloaded { CPU_LIMITED_QUEUE_FACTOR } else { 1.0 };
+        let queue_factor = if is_starved { STARVED_QUEUE_FACTOR } else { 1.0 };
         // A full uplink serves its clients in turns, so in a backlog each request goes to another peer.
         let batched_count = if self.has_backlog { 0 } else { availability.get_missing_count() };
         let batch_len = compute_batch_len(batched_count, links);

@@ -19,6 +19,11 @@ impl<S: ChunkScheme> Transfers<S> {
         }
     }
 
+    /// Returns true while a published witness waits for the peers to finish earlier ones.
+    pub fn is_held_back(&self, id: &CommitmentId) -> bool {
+        self.table.find_transfer(id).is_some_and(|it| it.is_held_back && it.scatter.is_some())
+    }
+
     pub fn is_stored(&self, id: &CommitmentId) -> bool {
         self.table.bodies.is_stored(id)
     }
