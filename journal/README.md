@@ -50,6 +50,7 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [crates-and-ci](crates-and-ci.md) | The daemon's crates reach the core through one trait each; where the time of CI goes |
 | [host-series](host-series.md), [peer-benchmarks](peer-benchmarks.md) | How runs on hosts, and other systems, are measured |
 | [hosts-401](hosts-401.md) | What makes blocks late on many real hosts: a producer with 400 recipients, and starved receivers |
+| [backpressure](backpressure.md) | What a producer does with a backlog, and why nodes evicted unread witnesses |
 | [hosts-97](hosts-97.md) | Whether the bounded scatter, the rate controller and the rounds hold on real hosts |
 | [hosts-401-bounded](hosts-401-bounded.md) | Whether the bounded scatter holds on 401 hosts, and in a network that has run for a while |
 | [where-the-time-goes](where-the-time-goes.md) | The time of the main job by phase and by wait, and how the waits are measured |

@@ -11,3 +11,4 @@ One machine has neither steal time nor the cores for 401 relays at 60 MiB, and t
 
 **Then, on 97 hosts.** Which of the request rules costs two thirds of the nodes their 25 to 57 ms? Do deeper windows help a host with much steal time?
 Does such a host finish sooner if its cores never halt? Steal time cannot be produced on one machine.
+Behind sentries and in a mesh, do the variants that the simulator prefers also win on those hosts?
