@@ -10,19 +10,19 @@ info:
   license: { name: MIT OR Apache-2.0, identifier: MIT OR Apache-2.0 }
 servers:
   - url: http://127.0.0.1:7401
-security:
-  - token: []
 
 paths:
   /v1/chain:
     get:
       operationId: getChain
+      security: [{ token: [] }, { readOnlyToken: [] }]
       summary: Return the relay's chain view
       responses:
         "200": { $ref: "#/components/responses/Chain" }
         default: { $ref: "#/components/responses/Error" }
     put:
       operationId: putChain
+      security: [{ token: [] }]
       summary: Durably merge a whole chain view, or nothing of it
       description: >-
         Within an epoch, the highest version of each height, the highest finalized_height and the highest
@@ -40,12 +40,14 @@ paths:
   /v1/schedule:
     get:
       operationId: getSchedule
+      security: [{ token: [] }, { readOnlyToken: [] }]
       summary: Return the merge of all schedule updates
       responses:
         "200": { $ref: "#/components/responses/Schedule" }
         default: { $ref: "#/components/responses/Error" }
     put:
       operationId: putSchedule
+      security: [{ token: [] }]
       summary: Durably merge turns into the schedule
       description: Each height keeps the highest version that covers it.
       parameters: [{ $ref: "#/components/parameters/Epoch" }]
@@ -62,6 +64,7 @@ paths:
   /v1/roster:
     get:
       operationId: getRoster
+      security: [{ token: [] }, { readOnlyToken: [] }]
       summary: Return the roster with the highest version
       responses:
         "200":
@@ -71,6 +74,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     put:
       operationId: putRoster
+      security: [{ token: [] }]
       summary: Durably replace the roster; a lower version is ignored
       requestBody:
         required: true
@@ -94,6 +98,7 @@ paths:
   /v1/headers:
     post:
       operationId: postHeaders
+      security: [{ token: [] }]
       parameters: [{ $ref: "#/components/parameters/Epoch" }]
       summary: Supply headers that the validator has authenticated
       description: A crash can lose the headers of its last 3 s. Send them again when Relay-Instance changes.
@@ -120,6 +125,7 @@ paths:
   /v1/finalized:
     put:
       operationId: putFinalized
+      security: [{ token: [] }]
       summary: Declare a height final and no longer needed; a lower height is ignored
       parameters: [{ $ref: "#/components/parameters/Epoch" }]
       requestBody:
@@ -137,6 +143,7 @@ paths:
   /v1/ready:
     post:
       operationId: forceReadiness
+      security: [{ token: [] }]
       summary: End catch-up without waiting for more peers
       description: >-
         For operators. After a lost or restored disk, the relay may then accept another witness for
@@ -153,6 +160,7 @@ paths:
   /v1/buffers:
     post:
       operationId: createBuffer
+      security: [{ token: [] }]
       summary: Create a shared buffer, and send it to the client's Unix socket
       description: See "Shared buffers" in api.md.
       requestBody:
@@ -183,6 +191,7 @@ paths:
       - $ref: "#/components/parameters/TimeoutMs"
     get:
       operationId: getWitness
+      security: [{ token: [] }, { readOnlyToken: [] }]
       summary: Read a block's verified witness
       parameters:
         - name: stream
@@ -221,9 +230,10 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     put:
       operationId: publishWitness
+      security: [{ token: [] }]
       summary: Sign, announce and durably store a witness
       description: >-
-        Needs no header. The same bytes can be published again. Every error but a 401, 412 or 431 says
+        Needs no header. The same bytes can be published again. Every error but a 401, 412, 431 or forbidden says
         whether the block may be signed.
       parameters:
         - name: producer
@@ -258,6 +268,7 @@ paths:
     parameters: *block-parameters
     post:
       operationId: postVerdict
+      security: [{ token: [] }]
       summary: Report the result of execution; a later verdict replaces an earlier one
       requestBody:
         required: true
@@ -277,6 +288,7 @@ paths:
     parameters: *block-parameters
     get:
       operationId: getCommitment
+      security: [{ token: [] }, { readOnlyToken: [] }]
       summary: Return the accepted commitment of the scheduled producer
       responses:
         "200": { $ref: "#/components/responses/Commitment" }
@@ -286,6 +298,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     put:
       operationId: pinCommitment
+      security: [{ token: [] }]
       summary: Choose one side of a block in the state equivocated
       requestBody:
         required: true
@@ -302,6 +315,7 @@ paths:
   /v1/sync:
     post:
       operationId: syncWitnesses
+      security: [{ token: [] }]
       summary: Read the verified witnesses of a range of heights in order, final or not
       parameters:
         - name: timeout_ms
@@ -344,6 +358,7 @@ paths:
       - $ref: "#/components/parameters/BlockHash"
     put:
       operationId: importWitness
+      security: [{ token: [] }]
       summary: Durably store a witness from a backup, if it matches the signed commitment
       parameters:
         - name: timeout_ms
@@ -370,6 +385,7 @@ paths:
   /v1/evidence:
     get:
       operationId: listEvidence
+      security: [{ token: [] }, { readOnlyToken: [] }]
       summary: List recorded faults in the order of their IDs
       parameters:
         - name: after
@@ -391,6 +407,7 @@ paths:
   /v1/peers:
     get:
       operationId: listPeers
+      security: [{ token: [] }, { readOnlyToken: [] }]
       summary: List connected, dialed and penalized peers
       responses:
         "200":
@@ -403,6 +420,7 @@ paths:
   /v1/status:
     get:
       operationId: getStatus
+      security: [{ token: [] }, { readOnlyToken: [] }]
       summary: Return the relay's state and its warnings
       responses:
         "200":
@@ -413,6 +431,7 @@ paths:
   /v1/timeline/{height}:
     get:
       operationId: listTimelines
+      security: [{ token: [] }, { readOnlyToken: [] }]
       summary: Return when each step of the recent blocks at one height happened at this relay
       parameters:
         - $ref: "#/components/parameters/Height"
@@ -427,6 +446,7 @@ paths:
   /v1/network/report:
     post:
       operationId: createNetworkReport
+      security: [{ token: [] }]
       summary: Query every roster member about the recent blocks
       description: It takes up to 6 s, and 2 to 4 s more for each 1,000 members. network-report.md explains the figures.
       parameters:
@@ -449,6 +469,7 @@ paths:
   /v1/events:
     get:
       operationId: followEvents
+      security: [{ token: [] }, { readOnlyToken: [] }]
       summary: Follow server-sent events
       parameters:
         - name: Last-Event-ID
@@ -507,6 +528,10 @@ paths:
 components:
   securitySchemes:
     token: { type: http, scheme: bearer, description: The content of api.token_file. }
+    readOnlyToken:
+      type: http
+      scheme: bearer
+      description: The content of api.read_token_file. An operation that does not list it gets 403 forbidden.
 
   parameters:
     Height: { name: height, in: path, required: true, schema: { $ref: "#/components/schemas/Unsigned" } }

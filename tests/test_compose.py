@@ -28,7 +28,8 @@ NAMESPACE_PREFIX = f"compose{os.getpid()}-"
 def build_command(directory: Path, service: str, *arguments: object) -> list[str]:
     """Return the command that runs `arguments` as if in the container of `service`."""
     user, group = SERVICES[service].get("user", IMAGE["USER"]).split(":")
-    command: list[object] = ["ip", "netns", "exec", NAMESPACE_PREFIX + service, "bwrap"]
+    _, _, host = SERVICES[service].get("network_mode", "").partition("service:")
+    command: list[object] = ["ip", "netns", "exec", NAMESPACE_PREFIX + (host or service), "bwrap"]
     command += ["--unshare-pid", "--die-with-parent", "--proc", "/proc", "--dev", "/dev"]
     for path in ("/usr", "/bin", "/lib", "/lib64"):
         command += ["--ro-bind-try", path, path]
@@ -39,12 +40,15 @@ def build_command(directory: Path, service: str, *arguments: object) -> list[str
         name, target, *options = volume.split(":")
         source = (COMPOSE_DIRECTORY if name.startswith(".") else directory) / name
         if not source.exists():
-            source.mkdir()
+            source.mkdir(mode=0o750)
             os.chown(source, int(user), int(group))
         command += ["--ro-bind" if options == ["ro"] else "--bind", source, target]
     command += ["--remount-ro", "/", "--clearenv", "--setenv", "PATH", "/opt:/usr/bin"]
     command += ["--setenv", *IMAGE["ENV"].split("=")]
-    command += ["setpriv", "--reuid", user, "--regid", group, "--clear-groups", *arguments]
+    for name, value in SERVICES[service].get("environment", {}).items():
+        command += ["--setenv", name, value]
+    groups = ",".join([group, *SERVICES[service].get("group_add", [])])
+    command += ["setpriv", "--reuid", user, "--regid", group, "--groups", groups, *arguments]
     return [str(argument) for argument in command]
 
 
@@ -90,7 +94,7 @@ def running_services(tmp_path: Path) -> Iterator[None]:
         for process in processes:
             process.kill()
             process.wait()
-        for service in SERVICES:
+        for service in ["setup", *RELAYS]:
             subprocess.run(["ip", "netns", "delete", NAMESPACE_PREFIX + service], check=False)
 
 
@@ -118,7 +122,15 @@ def test_compose_network_relays_a_witness_with_read_only_keys(tmp_path: Path) ->
     producer = run_cli(RELAYS[0], "key", "show", "/etc/witness-relay/producer.key")
     header = json.dumps(build_header(1, producer))
     for service in RELAYS[1:]:
-        token = (tmp_path / f"{service}-data/api.token").read_text().strip()
+        token = (tmp_path / f"{service}-api/api.token").read_text().strip()
         curl = ["curl", "-sS", "--fail", "-H", f"Authorization: Bearer {token}", "-d", header]
         run_command(*build_command(tmp_path, service, *curl, "127.0.0.1:7401/v1/headers"))
         assert run_cli(service, "get", 1, block_hash, "--timeout-ms", TIMEOUT_S * 1000) == witness
+
+    assert run_cli("reader", "get", 1, block_hash) == witness
+    refusal = subprocess.run(
+        build_command(tmp_path, "reader", "witness-relay", "force-ready"),
+        capture_output=True,
+        check=False,
+    )
+    assert refusal.returncode == 5 and b"read-only" in refusal.stderr

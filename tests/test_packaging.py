@@ -62,7 +62,7 @@ def test_package_upgrade_leaves_the_restart_to_the_operator(tmp_path: Path) -> N
     script = (REPOSITORY / "packaging/debian/postinst").read_text()
     script = re.sub(r"(?<=[ =])/(?=lib|run|var)", f"{tmp_path}/", script)
     (tmp_path / "run/systemd/system").mkdir(parents=True)
-    for name in ("adduser", "install", "runuser", "systemctl", "deb-systemd-invoke"):
+    for name in ("adduser", "addgroup", "install", "runuser", "systemctl", "deb-systemd-invoke"):
         (tmp_path / name).write_text(f'#!/bin/sh\necho {name} "$@" >>{tmp_path}/calls\n')
         (tmp_path / name).chmod(0o755)
     arguments = ["-c", script, "postinst", "configure", "0.1.0"]

@@ -95,7 +95,12 @@ func (c *Client) callInstance(ctx context.Context, instance, method, path string
 	})
 }
 
-// readWitness waits up to wait for the witness of block, and reads it into buffer if it fits.
+// ReadWitness waits up to wait for the witness of block, and reads it into buffer if it fits. It sends
+// one request, which the read-only token permits. A validator uses [Session.WaitForWitness].
+func (c *Client) ReadWitness(ctx context.Context, block Block, wait time.Duration, buffer []byte) (Witness, error) {
+	return c.readWitness(ctx, "", block, wait, buffer)
+}
+
 func (c *Client) readWitness(ctx context.Context, instance string, block Block, wait time.Duration, buffer []byte) (Witness, error) {
 	path := fmt.Sprintf("%s?stream=true&timeout_ms=%d", formatWitnessPath(block), wait.Milliseconds())
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.baseURL+path, nil)

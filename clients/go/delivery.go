@@ -135,7 +135,7 @@ func (s *Session) sendEntry(ctx context.Context, to target, entry *delivery, met
 	switch {
 	case err == nil:
 		entry.sentGeneration = to.generation
-	case asAPIError(err) == nil, errors.Is(err, ErrUnauthorized), errors.Is(err, errInstanceChanged):
+	case asAPIError(err) == nil, errors.Is(err, ErrUnauthorized), errors.Is(err, ErrForbidden), errors.Is(err, errInstanceChanged):
 		return err
 	}
 	entry.refusal = err

@@ -27,6 +27,7 @@ func (c Code) Error() string { return string(c) }
 const (
 	ErrInvalidRequest        Code = "invalid_request"
 	ErrUnauthorized          Code = "unauthorized"
+	ErrForbidden             Code = "forbidden"
 	ErrNotScheduled          Code = "not_scheduled"
 	ErrWitnessNotAvailable   Code = "witness_not_available"
 	ErrStaleEpoch            Code = "stale_epoch"

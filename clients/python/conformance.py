@@ -13,7 +13,7 @@ from witness_relay import Client, RelayError, Session, Witness
 buffers: list[memoryview] = []
 
 
-def run_command(session: Session, command: dict[str, Any]) -> dict[str, Any]:
+def run_command(client: Client, session: Session, command: dict[str, Any]) -> dict[str, Any]:
     timeout_s = command["timeout_ms"] / 1000
     height, block_hash = command.get("height", 0), command.get("block_hash", "")
     match command["call"]:
@@ -46,14 +46,17 @@ def run_command(session: Session, command: dict[str, Any]) -> dict[str, Any]:
             Path(command["path"]).write_bytes(witness.data)
             buffers.append(witness.data)
             return {"witness_root": witness.root, "elapsed_s": elapsed_s}
+        case "read_once":
+            witness = client.read_witness(height, block_hash, timeout_s)
+            Path(command["path"]).write_bytes(witness.data)
         case call:
             raise ValueError(f"unknown call {call!r}")
     return {}
 
 
-def answer_command(session: Session, command: dict[str, Any]) -> None:
+def answer_command(client: Client, session: Session, command: dict[str, Any]) -> None:
     try:
-        result = run_command(session, command)
+        result = run_command(client, session, command)
     except RelayError as error:
         result = {"error": str(error), "retryable": error.retryable} | error.body
     except Exception as error:  # noqa: BLE001 The executor would hide it.
@@ -67,7 +70,7 @@ def main() -> None:
     with ThreadPoolExecutor(max_workers=32) as executor:
         for command in map(json.loads, sys.stdin):
             session = session or Session(client, command["view"], command.get("headers", []))
-            executor.submit(answer_command, session, command)
+            executor.submit(answer_command, client, session, command)
 
 
 if __name__ == "__main__":

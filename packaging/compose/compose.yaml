@@ -32,18 +32,48 @@ services:
       - relay3-config:/volumes/relay3
   relay1:
     <<: *relay
-    volumes: ["relay1-config:/etc/witness-relay:ro", "relay1-data:/var/lib/witness-relay"]
+    volumes:
+      - relay1-config:/etc/witness-relay:ro
+      - relay1-data:/var/lib/witness-relay
+      - relay1-api:/var/lib/witness-relay-api
+      - relay1-read:/var/lib/witness-relay-read
   relay2:
     <<: *relay
-    volumes: ["relay2-config:/etc/witness-relay:ro", "relay2-data:/var/lib/witness-relay"]
+    volumes:
+      - relay2-config:/etc/witness-relay:ro
+      - relay2-data:/var/lib/witness-relay
+      - relay2-api:/var/lib/witness-relay-api
+      - relay2-read:/var/lib/witness-relay-read
   relay3:
     <<: *relay
-    volumes: ["relay3-config:/etc/witness-relay:ro", "relay3-data:/var/lib/witness-relay"]
+    volumes:
+      - relay3-config:/etc/witness-relay:ro
+      - relay3-data:/var/lib/witness-relay
+      - relay3-api:/var/lib/witness-relay-api
+      - relay3-read:/var/lib/witness-relay-read
+  # Another user with the read-only token: docker compose run reader status
+  # A validator's service is the same, with the volume relay2-api and its api.token.
+  reader:
+    build: *build
+    profiles: [reader]
+    user: "10002:10002"
+    group_add: ["10001"]
+    network_mode: service:relay2
+    environment:
+      WITNESS_RELAY_API_ADDRESS: 127.0.0.1:7401
+      WITNESS_RELAY_TOKEN_FILE: /var/lib/witness-relay-read/read.token
+    volumes: ["relay2-read:/var/lib/witness-relay-read:ro"]
 
 volumes:
   relay1-config:
   relay1-data:
+  relay1-api:
+  relay1-read:
   relay2-config:
   relay2-data:
+  relay2-api:
+  relay2-read:
   relay3-config:
   relay3-data:
+  relay3-api:
+  relay3-read:

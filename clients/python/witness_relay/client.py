@@ -7,6 +7,7 @@ import sys
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from dataclasses import dataclass
 from http.client import HTTPConnection, HTTPException, HTTPResponse
 from typing import Any
 
@@ -46,6 +47,16 @@ def create_api_error(status: int, code: str, message: str) -> RelayError:
     return RelayError(message, status == 412, status, {"code": code})
 
 
+@dataclass(frozen=True)
+class Witness:
+    """A complete witness, which the relay has verified. `root` is the BLAKE3 hash of `data`."""
+
+    height: int
+    block_hash: str
+    root: str
+    data: memoryview
+
+
 class Client:
     """Sends single requests to one relay, and never retries. Threads may share it."""
 
@@ -69,6 +80,21 @@ class Client:
             content = response.read()
             is_json = response.headers.get_content_type() == "application/json"
             return parse_json(content) if is_json else None
+
+    def read_witness(
+        self,
+        height: int,
+        block_hash: str,
+        wait_s: float = 0,
+        buffer: memoryview | None = None,
+        instance: str = "",
+    ) -> Witness:
+        """Wait up to `wait_s` for a block's witness. The read-only token permits this request."""
+        block = height, parse_hash(block_hash)
+        path = f"{format_path(block)}?stream=true&timeout_ms={round(wait_s * 1000)}"
+        with self.open_response("GET", path, b"", instance, wait_s) as response:
+            root = parse_hash(response.headers.get("Witness-Root", ""))
+            return Witness(*block, root, read_witness(response, response.length, buffer))
 
     def close(self) -> None:
         """Close the idle connections."""
@@ -133,6 +159,17 @@ class Client:
             error = parse_error(response.status, parse_json(response.read()))
             error.instance = instance
             raise error
+
+
+def parse_hash(text: str) -> str:
+    """Return the notation of the relay's responses."""
+    if not (match := re.fullmatch("(?:0x)?([0-9a-f]{64})", text.lower())):
+        raise create_api_error(400, "invalid_request", f"{text!r} is not 64 hexadecimal digits")
+    return match[1]
+
+
+def format_path(block: tuple[int, str]) -> str:
+    return f"/v1/witnesses/{block[0]}/{block[1]}"
 
 
 def parse_json(content: bytes) -> Any:

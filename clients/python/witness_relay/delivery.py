@@ -88,7 +88,7 @@ class Delivery:
             self._send_body(target, method, path, entry.body)
             entry.sent_target, entry.refusal = target, None
         except RelayError as error:
-            if error.status in (0, 401, 412):
+            if error.status in (0, 401, 403, 412):
                 raise
             entry.refusal = error
 

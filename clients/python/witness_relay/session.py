@@ -6,14 +6,22 @@ import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
-from dataclasses import dataclass
 from functools import partial
 from typing import Literal, Self, TypeVar
 
-from .client import Client, Json, RelayError, parse_error, parse_json, read_witness
+from .client import (
+    Client,
+    Json,
+    RelayError,
+    Witness,
+    format_path,
+    parse_error,
+    parse_hash,
+    parse_json,
+    read_witness,
+)
 from .delivery import Delivery, describe_change
-from .state import Block, Entry, Target, parse_header
-from .view import parse_hash
+from .state import Entry, Target, parse_header
 
 Verdict = Literal["valid", "invalid", "error"]
 Result = TypeVar("Result")
@@ -31,16 +39,6 @@ DISK_BYTES_PER_S_MIN = 1 << 20
 # The heights of one request for a range. Their headers take 2 MiB.
 PAGE_HEIGHT_COUNT = 8192
 LINE_LEN_MAX = 4096
-
-
-@dataclass(frozen=True)
-class Witness:
-    """A complete witness, which the relay has verified. `root` is the BLAKE3 hash of `data`."""
-
-    height: int
-    block_hash: str
-    root: str
-    data: memoryview
 
 
 class Session:
@@ -113,15 +111,12 @@ class Session:
             with self._lock:
                 producer = self._state.find_producer(block)
             wait_s = max(0, min(REQUEST_WAIT_S, deadline - time.monotonic()))
-            path = f"{format_path(block)}?stream=true&timeout_ms={round(wait_s * 1000)}"
-            with self._client.open_response("GET", path, b"", target.instance, wait_s) as response:
-                root = parse_hash(response.headers.get("Witness-Root", ""))
-                data = read_witness(response, response.length, buffer)
+            witness = self._client.read_witness(*block, wait_s, buffer, target.instance)
             with self._lock:
                 if self._state.find_producer(block) != producer:
                     raise describe_change()
-                self._state.record_root(target, block, producer, root)
-            return Witness(*block, root, data)
+                self._state.record_root(target, block, producer, witness.root)
+            return witness
 
         return self._run_call(self._state.target.epoch, timeout_s, read)
 
@@ -281,7 +276,3 @@ class Session:
 def get_answer(entry: Entry, retained_entries: Iterable[Entry]) -> RelayError | None:
     """Return the refusal, unless only a retry of an obsolete entry could end it."""
     return entry.refusal if entry.is_rejected() or entry in retained_entries else None
-
-
-def format_path(block: Block) -> str:
-    return f"/v1/witnesses/{block[0]}/{block[1]}"

@@ -4,8 +4,8 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
-from .client import Json, RelayError, create_api_error
-from .view import View, check_unsigned, parse_hash, parse_key
+from .client import Json, RelayError, create_api_error, parse_hash
+from .view import View, check_unsigned, parse_key
 
 # Bounds the headers, roots and verdicts: three days of blocks. The oldest are dropped.
 BLOCK_COUNT_MAX = 131_072

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from itertools import pairwise
 from typing import NamedTuple
 
-from .client import Json, create_api_error
+from .client import Json, create_api_error, parse_hash
 
 # The relay's limits.
 EPOCH_MAX = (1 << 53) - 1
@@ -97,13 +97,6 @@ def check_unsigned(value: object, limit: int = (1 << 64) - 1) -> int:
         message = f"{value!r} is not an integer from 0 to {limit}"
         raise create_api_error(400, "invalid_request", message)
     return value
-
-
-def parse_hash(text: str) -> str:
-    """Return the notation of the relay's responses."""
-    if not (match := re.fullmatch("(?:0x)?([0-9a-f]{64})", text.lower())):
-        raise create_api_error(400, "invalid_request", f"{text!r} is not 64 hexadecimal digits")
-    return match[1]
 
 
 def parse_key(text: str) -> str:

@@ -29,6 +29,7 @@ enum Call {
     Synchronize,
     Publish { height: u64, block_hash: Hash, path: PathBuf },
     Sync { height: u64, last_height: u64, headers: Vec<PostedHeader>, path: PathBuf },
+    ReadOnce { height: u64, block_hash: Hash, path: PathBuf },
     Read { height: u64, block_hash: Hash, path: PathBuf },
 }
 
@@ -53,6 +54,11 @@ async fn run_call(session: &Session, call: Call, timeout: Duration) -> Result<Va
             while let Some(witness) = range.read_witness().await? {
                 file.write_all(&witness.bytes).expect("the disk has space");
             }
+        }
+        Call::ReadOnce { height, block_hash, path } => {
+            let client = session.client().with_shared_memory();
+            let witness = client.get_witness(height, block_hash, timeout).await?.read_all().await?;
+            std::fs::write(path, witness.bytes).expect("the test's directory is writable");
         }
         Call::Read { height, block_hash, path } => {
             let witness = session.wait_for_witness(height, block_hash, timeout).await?;

@@ -68,7 +68,7 @@ impl Client {
     /// The relay must be in the same network namespace, or each read fails.
     ///
     /// The bytes of a witness pin their buffer. While the relay's `api.shared_buffers_mib` is in use,
-    /// witnesses come through the socket.
+    /// and with the read-only token, witnesses come through the socket.
     pub fn with_shared_memory(&self) -> Self {
         Self { shared_buffers: Some(IdleBuffers::default()), ..self.clone() }
     }
@@ -420,7 +420,9 @@ impl Client {
         let buffer = match idle_buffers.take_buffer() {
             Some(buffer) => buffer,
             None => match self.create_shared_buffer().await {
-                Err(error) if error.code() == Some("no_buffer_space") => return Ok(None),
+                Err(error) if matches!(error.code(), Some("no_buffer_space" | "forbidden")) => {
+                    return Ok(None);
+                }
                 result => result?,
             },
         };

@@ -14,6 +14,7 @@ use crate::data_directory::check_chain_marker;
 use crate::files::{get_parent_directory, parse_toml, read_text, read_toml};
 use crate::followers::check_gateway;
 use crate::keys::{read_identity_key_file, read_producer_key_files};
+use crate::tokens::TokenMode;
 
 /// Each connection has buffers, and all of them must fit beside the memory cache.
 const OBSERVER_SLOTS_MAX: usize = 256;
@@ -101,6 +102,14 @@ pub struct ApiConfig {
     pub listen_address: Address,
     /// Created with mode 0600 if it is missing.
     pub token_file: PathBuf,
+    /// `None`: 0640 with `token_group`, and otherwise the file keeps its mode.
+    pub token_mode: Option<TokenMode>,
+    /// A group ID. `None`: the file keeps its group.
+    pub token_group: Option<u32>,
+    /// A second token, which permits only reads. The next two are like those of `token_file`.
+    pub read_token_file: Option<PathBuf>,
+    pub read_token_mode: Option<TokenMode>,
+    pub read_token_group: Option<u32>,
     /// The memory of all shared buffers.
     pub shared_buffers_mib: u32,
 }
@@ -108,7 +117,16 @@ pub struct ApiConfig {
 impl Default for ApiConfig {
     fn default() -> Self {
         let listen_address = std::net::SocketAddr::from(([127, 0, 0, 1], 7401)).into();
-        Self { listen_address, token_file: "api.token".into(), shared_buffers_mib: 128 }
+        Self {
+            listen_address,
+            token_file: "api.token".into(),
+            token_mode: None,
+            token_group: None,
+            read_token_file: None,
+            read_token_mode: None,
+            read_token_group: None,
+            shared_buffers_mib: 128,
+        }
     }
 }
 
@@ -241,6 +259,7 @@ impl Config {
                     .as_mut()
                     .map(|path| ("signing_record_directory", path)),
             )
+            .chain(config.api.read_token_file.as_mut().map(|path| ("api.read_token_file", path)))
             .chain(config.network.roster_file.as_mut().map(|path| ("network.roster_file", path)));
         resolve_paths(path, named_paths)?;
         apply_overrides(&mut config);
@@ -373,6 +392,11 @@ impl Config {
         if let Some(address) = find_duplicate(addresses.filter(|text| !text.ends_with(":0"))) {
             bail!("two of network, api and metrics have the listen_address {address}");
         }
+        let ApiConfig { read_token_file, read_token_mode, read_token_group, .. } = &self.api;
+        ensure!(
+            read_token_file.is_some() || (read_token_mode.is_none() && read_token_group.is_none()),
+            "api.read_token_mode and api.read_token_group need api.read_token_file"
+        );
         crate::logging::parse_filter(&self.log.filter)?;
         Ok(())
     }

@@ -1,7 +1,6 @@
-//! Key files and the API token file.
+//! Key files.
 //!
 //! A key file holds an Ed25519 seed as 64 hex digits, or a secp256k1 scalar after `secp256k1:`.
-//! A token file holds one line of printable ASCII.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -9,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use witness_commitment::SecretKey;
 
-use crate::files::{check_writable_directory, create_file, get_parent_directory, read_text};
+use crate::files::{create_file, read_text};
 pub use crate::storage::{Interchange, KeyConfig, RecordSummary};
 use crate::unused_marker::UnusedMarker;
 
@@ -74,36 +73,6 @@ pub(crate) fn read_producer_key_files(paths: &[PathBuf]) -> Result<Vec<SecretKey
     keys.collect()
 }
 
-/// Reads the API token at `path`, without surrounding whitespace.
-pub fn read_token_file(path: &Path) -> Result<String> {
-    let token = read_text(path)?.trim().to_owned();
-    ensure!(
-        !token.is_empty() && token.bytes().all(|byte| byte.is_ascii_graphic()),
-        "{} is not a token file: expected one line of printable ASCII without spaces",
-        path.display()
-    );
-    Ok(token)
-}
-
-/// Reads the API token at `path`. If the file is missing, creates it first with mode 0600.
-pub fn read_or_create_token_file(path: &Path) -> Result<String> {
-    if !path.exists() {
-        create_secret_file(path, &hex::encode(generate_secret()))?;
-    }
-    read_token_file(path)
-}
-
-/// Fails if [`read_or_create_token_file`] would. Changes nothing.
-pub fn check_token_file(path: &Path) -> Result<()> {
-    if path.symlink_metadata().is_ok() {
-        return read_token_file(path).map(drop);
-    }
-    let directory = get_parent_directory(path);
-    std::fs::metadata(directory)
-        .with_context(|| format!("cannot create a file in {}", directory.display()))?;
-    check_writable_directory(directory)
-}
-
 fn generate_secret() -> [u8; 32] {
     // The thread's generator is a CSPRNG that the operating system seeds.
     rand::random()
@@ -145,16 +114,5 @@ mod tests {
         fs::write(&file, "ab".repeat(31)).unwrap();
         let message = format!("{:#}", read_key_file(file.path()).err().unwrap());
         assert!(message.contains("expected 64 hexadecimal digits") && !message.contains("abab"));
-    }
-
-    #[test]
-    fn creates_token_once_and_rejects_empty_token() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("api.token");
-        let token = read_or_create_token_file(&path).unwrap();
-        assert_eq!(token.len(), 64);
-        assert_eq!(read_or_create_token_file(&path).unwrap(), token);
-        fs::write(&path, "\n").unwrap();
-        assert!(read_or_create_token_file(&path).is_err());
     }
 }

@@ -28,6 +28,7 @@ pub mod signer;
 mod sockets;
 mod state;
 mod storage;
+pub mod tokens;
 mod unused_marker;
 mod waiters;
 

@@ -1,4 +1,4 @@
-//! SIGHUP: reads the configuration again, and applies the log filter, the API token and the roster.
+//! SIGHUP: reads the configuration again, and applies the log filter, the API tokens and the roster.
 
 use std::sync::Arc;
 
@@ -10,13 +10,13 @@ use tracing::{info, warn};
 use crate::Config;
 use crate::api::ApiHandle;
 use crate::config::read_roster_file;
-use crate::keys::{check_token_file, read_or_create_token_file};
 use crate::logging::set_log_filter;
 
 /// Returns the current configuration, with the overrides of the command line.
 pub(crate) type ConfigLoader = Arc<dyn Fn() -> Result<Config> + Send + Sync>;
 
-const RELOADED_KEYS: [&str; 3] = ["api.token_file", "log.filter", "network.roster_file"];
+const RELOADED_PREFIXES: [&str; 4] =
+    ["api.token_", "api.read_token_", "log.filter", "network.roster_file"];
 
 /// Reloads at each `hangup`, for as long as the runtime runs. No error stops the node.
 pub(crate) async fn reload_on_signal(
@@ -37,7 +37,7 @@ async fn reload_config(initial: &Config, load_config: ConfigLoader, api: &ApiHan
     let read_files = move || -> Result<_> {
         let config = load_config()?;
         let roster = config.network.roster_file.as_deref().map(read_roster_file).transpose()?;
-        check_token_file(&config.api.token_file).context("api.token_file")?;
+        config.api.check_tokens(&config.data_directory)?;
         Ok((roster, config))
     };
     let (roster, config) = spawn_blocking(read_files).await?.context("nothing was reloaded")?;
@@ -47,12 +47,12 @@ async fn reload_config(initial: &Config, load_config: ConfigLoader, api: &ApiHan
         result.context("nothing was reloaded")?;
     }
     set_log_filter(&config.log.filter)?;
-    let token_file = config.api.token_file.clone();
-    let token = spawn_blocking(move || read_or_create_token_file(&token_file)).await?;
-    api.set_token(&token.context("the token was not replaced")?);
+    let api_config = config.api.clone();
+    let tokens = spawn_blocking(move || api_config.load_tokens()).await?;
+    api.set_tokens(tokens.context("no token was replaced")?);
     let (old_value, new_value) = (serde_json::to_value(initial)?, serde_json::to_value(&config)?);
     for key in list_changed_keys("", &old_value, &new_value) {
-        if !RELOADED_KEYS.contains(&key.as_str()) {
+        if !RELOADED_PREFIXES.iter().any(|prefix| key.starts_with(prefix)) {
             warn!("{key} has changed, which takes effect only after a restart");
         }
     }

@@ -54,7 +54,7 @@ func main() {
 		calls.Add(1)
 		go func() {
 			defer calls.Done()
-			result, err := runCommand(session, c)
+			result, err := runCommand(client, session, c)
 			if err != nil {
 				var apiErr witnessrelay.APIError
 				if found := &apiErr; errors.As(err, &found) {
@@ -70,7 +70,7 @@ func main() {
 	calls.Wait()
 }
 
-func runCommand(session *witnessrelay.Session, c command) (object, error) {
+func runCommand(client *witnessrelay.Client, session *witnessrelay.Session, c command) (object, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), c.TimeoutMs*time.Millisecond)
 	defer cancel()
 	switch c.Call {
@@ -103,6 +103,9 @@ func runCommand(session *witnessrelay.Session, c command) (object, error) {
 			content = append(content, witness.Bytes...)
 		}
 		return object{}, os.WriteFile(c.Path, content, 0o600)
+	case "read_once":
+		witness, err := client.ReadWitness(ctx, c.Block, c.TimeoutMs*time.Millisecond, nil)
+		return object{}, errors.Join(err, os.WriteFile(c.Path, witness.Bytes, 0o600))
 	case "read":
 		var buffer []byte
 		select {

@@ -144,7 +144,7 @@ impl Delivery {
             };
             match answer {
                 // These errors say nothing about the update.
-                Err(error) if matches!(error.status(), None | Some(401 | 412)) => {
+                Err(error) if matches!(error.status(), None | Some(401 | 403 | 412)) => {
                     return Err(error);
                 }
                 answer => self.lock_target_state(target)?.record_answer(id, answer),

@@ -11,6 +11,7 @@ pub(super) enum Cause {
     EncodedBody,
     EmptyWitness,
     Unauthorized,
+    Forbidden,
     /// The relay has the key, but its schedule does not name it at this height.
     NotScheduled,
     /// The relay lacks the key that would have to sign.
@@ -79,6 +80,7 @@ impl Cause {
             Self::EncodedBody => (415, "invalid_request", false),
             Self::EmptyWitness => (400, "empty_witness", false),
             Self::Unauthorized => (401, "unauthorized", false),
+            Self::Forbidden => (403, "forbidden", false),
             Self::NotScheduled => (403, "not_scheduled", true),
             Self::MissingKey => (403, "not_scheduled", false),
             Self::WitnessNotAvailable(state) => (404, "witness_not_available", is_pending(state)),

@@ -2,6 +2,7 @@
 //!
 //! Handlers call the core directly, under its lock, and wait through [`crate::waiters::Waiters`].
 
+mod access;
 mod chain;
 mod disk_stalls;
 mod error;
@@ -33,7 +34,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use axum::Router;
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::HeaderValue;
-use axum::http::header::{AUTHORIZATION, CONNECTION, WWW_AUTHENTICATE};
+use axum::http::header::{CONNECTION, WWW_AUTHENTICATE};
 use axum::middleware::{Next, from_extractor, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post, put};
@@ -45,6 +46,7 @@ use witness_client::types::{
 use witness_commitment::Announcement;
 use witness_protocol::{BlockId, Roster};
 
+use self::access::{Access, ConnectionTokens, ReaderLimits};
 use self::error::ApiError;
 use self::error_cause::Cause;
 use self::extract::{NoFields, Query};
@@ -56,9 +58,9 @@ use self::shared_buffers::SharedBuffers;
 use self::upload::UploadBudget;
 use crate::Config;
 use crate::engine_handle::RelayNode;
-use crate::keys::read_or_create_token_file;
 use crate::sockets::listen_on;
 use crate::state::Relay;
+use crate::tokens::TokenHashes;
 use crate::waiters::Interest;
 
 const API_BUFFER_BYTES: usize = 256 << 10;
@@ -68,8 +70,8 @@ const METRICS_BUFFER_BYTES: usize = 8 << 10;
 /// The state of the handlers.
 struct Api {
     relay: Arc<Relay>,
-    /// Hashes compare in constant time, whatever the length of the presented token.
-    token_hash: watch::Sender<blake3::Hash>,
+    tokens: watch::Sender<TokenHashes>,
+    reader_limits: ReaderLimits,
     /// The value of `Relay-Instance`.
     instance: String,
     upload_budget: UploadBudget,
@@ -99,10 +101,9 @@ impl ApiHandle {
         self.0.list_timelines(height)
     }
 
-    /// Another token than the current one closes every connection that has presented the latter.
-    pub(crate) fn set_token(&self, token: &str) {
-        let new_hash = blake3::hash(token.as_bytes());
-        self.0.token_hash.send_if_modified(|hash| std::mem::replace(hash, new_hash) != new_hash);
+    /// Closes every connection that has presented a token that `tokens` replaces.
+    pub(crate) fn set_tokens(&self, tokens: TokenHashes) {
+        self.0.tokens.send_replace(tokens);
     }
 
     /// Acts like `PUT /v1/roster`, without waiting for the disk. An error changes nothing.
@@ -113,11 +114,11 @@ impl ApiHandle {
 
 /// Binds the API's listener and the optional one for metrics, and serves them on the current runtime.
 pub(crate) fn start_servers(config: &Config, relay: Arc<Relay>) -> anyhow::Result<ApiHandle> {
-    let token = read_or_create_token_file(&config.api.token_file)?;
     let api = Arc::new(Api {
         started_at: relay.engine.clock.get_time(),
         relay,
-        token_hash: watch::Sender::new(blake3::hash(token.as_bytes())),
+        tokens: watch::Sender::new(config.api.load_tokens()?),
+        reader_limits: ReaderLimits::default(),
         instance: format!("{:016x}", rand::random::<u64>()),
         upload_budget: UploadBudget::default(),
         response_slots: ResponseSlots::default(),
@@ -152,7 +153,7 @@ pub(crate) fn start_servers(config: &Config, relay: Arc<Relay>) -> anyhow::Resul
             .layer(from_fn_with_state(api.clone(), handle_request))
             .with_state(api.clone());
         let listener = listen_on(key, address, server::bind_listener)?;
-        tokio::spawn(server::serve_http(listener, router, buffer_bytes, api.token_hash.clone()));
+        tokio::spawn(server::serve_http(listener, router, buffer_bytes, api.tokens.clone()));
     }
     Ok(ApiHandle(api))
 }
@@ -164,6 +165,7 @@ fn build_health_routes() -> Router<Arc<Api>> {
         .route("/metrics", get(monitoring::get_metrics))
 }
 
+/// A route is closed to the read-only token unless [`access`] lists it.
 fn build_api_routes() -> Router<Arc<Api>> {
     let routes_without_parameters = Router::new()
         .route("/v1/chain", get(chain::get_chain).put(chain::put_chain))
@@ -196,27 +198,28 @@ fn build_api_routes() -> Router<Arc<Api>> {
 }
 
 /// Checks the token, and gives every response its `Relay-Instance` and its count in the metrics.
-async fn handle_request(State(api): ApiState, request: Request, next: Next) -> Response {
+async fn handle_request(State(api): ApiState, mut request: Request, next: Next) -> Response {
     let route = request.extensions().get::<MatchedPath>().cloned();
-    let has_token = api.has_valid_token(&request);
-    if let Some(signal) =
-        request.extensions().get::<Arc<server::TokenSignal>>().filter(|_| has_token)
-    {
-        signal.report_token();
-    }
+    let admission = api.admit_request(&mut request);
+    let is_admitted = matches!(admission, Ok(Some(_)));
     let expected_instance = request.headers().get(EXPECTED_INSTANCE_HEADER);
-    let mut response = if has_token && expected_instance.is_some_and(|it| *it != api.instance) {
-        let message = "If-Relay-Instance names another process: send PUT /v1/chain and the headers";
-        ApiError::new(Cause::InstanceChanged, message).into_response()
-    } else if has_token || !request.uri().path().starts_with("/v1") {
-        next.run(request).await
-    } else {
-        let message = "the header `Authorization: Bearer TOKEN` is missing or has another token \
-                       than api.token_file";
-        let error = ApiError::new(Cause::Unauthorized, message);
-        ([(WWW_AUTHENTICATE, "Bearer")], error).into_response()
+    let mut response = match admission {
+        Err(error) => error.into_response(),
+        Ok(Some(_)) if expected_instance.is_some_and(|it| *it != api.instance) => {
+            let message =
+                "If-Relay-Instance names another process: send PUT /v1/chain and the headers";
+            ApiError::new(Cause::InstanceChanged, message).into_response()
+        }
+        Ok(Some(Access::ReadOnly)) => api.reader_limits.serve_request(request, next).await,
+        Ok(None) if request.uri().path().starts_with("/v1") => {
+            let message = "the header `Authorization: Bearer TOKEN` is missing or has another token \
+                           than api.token_file and api.read_token_file";
+            let error = ApiError::new(Cause::Unauthorized, message);
+            ([(WWW_AUTHENTICATE, "Bearer")], error).into_response()
+        }
+        Ok(Some(Access::Full) | None) => next.run(request).await,
     };
-    if !has_token {
+    if !is_admitted {
         // Otherwise anyone could grow the buffers of every connection, by pipelining or by a body.
         response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
     }
@@ -233,13 +236,18 @@ async fn handle_request(State(api): ApiState, request: Request, next: Next) -> R
 }
 
 impl Api {
-    fn has_valid_token(&self, request: &Request) -> bool {
-        let credentials =
-            request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
-        credentials.and_then(|value| value.split_once(' ')).is_some_and(|(scheme, token)| {
-            scheme.eq_ignore_ascii_case("bearer")
-                && blake3::hash(token.trim().as_bytes()) == *self.token_hash.borrow()
-        })
+    /// Returns the rights of the request's token, and records them in the request and its connection.
+    fn admit_request(&self, request: &mut Request) -> Result<Option<Access>, ApiError> {
+        let tokens = *self.tokens.borrow();
+        let Some(access) = tokens.find_access(request.headers()) else { return Ok(None) };
+        let connection: &Arc<ConnectionTokens> =
+            request.extensions().get().expect("the server adds it to each request");
+        if access == Access::ReadOnly {
+            self.reader_limits.admit_connection(connection)?;
+        }
+        connection.report_token(access, &tokens);
+        request.extensions_mut().insert(access);
+        Ok(Some(access))
     }
 
     /// Waits until every record that the core has emitted so far is on disk.

@@ -18,11 +18,11 @@ use witness_protocol::{BlockId, PinError, ReadResult, VerdictError, WaitingFor, 
 use super::extract::{JsonBody, Path, Query, ReadQuery, WaitQuery};
 use super::half_close::cancel_on_eof;
 use super::read_priority::is_newest_block;
-use super::response_slots::{RESPONSES_MAX, ResponseSlot};
+use super::response_slots::{ResponseSlot, SlotClass};
 use super::server::ConnectionCloser;
 use super::stored_body::is_stored_body_intact;
 use super::witness_body::WitnessReader;
-use super::{Api, ApiError, ApiState, Cause, Interest, describe_commitment};
+use super::{Access, Api, ApiError, ApiState, Cause, Interest, describe_commitment};
 use crate::engine_handle::RelayNode;
 
 /// A request waits for a response slot until its `timeout_ms` ends, and at least this long.
@@ -30,36 +30,43 @@ const SLOT_WAIT_MIN: Duration = Duration::from_secs(20);
 
 pub(super) async fn get_witness(
     State(api): ApiState,
+    Extension(access): Extension<Access>,
     Extension(closer): Extension<ConnectionCloser>,
     Path(block): Path<BlockId>,
     Query(query): Query<ReadQuery>,
 ) -> Result<Response, ApiError> {
     let deadline = WaitQuery { timeout_ms: query.timeout_ms }.compute_deadline();
-    api.read_times.record_start(block, api.relay.engine.clock.get_time());
+    if access == Access::Full {
+        api.read_times.record_start(block, api.relay.engine.clock.get_time());
+    }
     api.wait_until_ready(block, deadline).await.inspect_err(|_| {
         if query.timeout_ms > 0 {
-            api.relay.metrics.record_witness_timeout();
+            api.record_read_timeout(access);
         }
     })?;
     let (commitment, slot) = loop {
-        wait_for_witness(&api, block, &query, deadline).await?;
-        let slot = acquire_response_slot(&api, block, closer.clone(), deadline).await?;
+        wait_for_witness(&api, access, block, &query, deadline).await?;
+        let slot = acquire_response_slot(&api, access, block, closer.clone(), deadline).await?;
         // The body may have been evicted while the request waited for its slot.
         let found = api.relay.engine.update_node(|node, _| {
-            find_witness(node, block, query.stream).inspect(|_| node.record_read(block))
+            find_witness(node, block, query.stream).inspect(|_| {
+                if access == Access::Full {
+                    node.record_read(block);
+                }
+            })
         });
         // Without `stream`, a 200 promises the whole witness, so a file is checked before it is sent.
         if let Ok((commitment, is_stored)) = found
             && (query.stream
                 || !is_stored
-                || cancel_on_eof(is_stored_body_intact(&api, commitment, deadline)).await?)
+                || cancel_on_eof(is_stored_body_intact(&api, access, commitment, deadline)).await?)
         {
             break (commitment, slot);
         }
     };
     let Commitment { witness_root, witness_len, .. } = commitment;
     let writer = query.ticket.and_then(|it| api.shared_buffers.start_write(it, witness_len));
-    let reader = WitnessReader::new(api, commitment, query.stream, deadline, slot);
+    let reader = WitnessReader::new(api, access, commitment, query.stream, deadline, slot);
     let format_headers = |content_type: &str, content_len: u64| {
         [
             (CONTENT_TYPE.as_str(), content_type.to_owned()),
@@ -81,20 +88,28 @@ pub(super) async fn get_witness(
 
 async fn wait_for_witness(
     api: &Api,
+    access: Access,
     block: BlockId,
     query: &ReadQuery,
     deadline: Instant,
 ) -> Result<(), ApiError> {
     let interest = if query.stream { Interest::Chunks } else { Interest::State };
     let find = |node: &RelayNode| find_witness(node, block, query.stream).map(drop);
-    let demand = || api.demand_witness(block);
+    let demand = || api.demand_witness(access, block);
     demand();
     api.wait_for_block(block, interest, deadline, find, demand).await.map_err(|state| {
         if query.timeout_ms > 0 && !state.is_terminal() {
-            api.relay.metrics.record_witness_timeout();
+            api.record_read_timeout(access);
         }
         match api.relay.engine.query_node(|node| node.find_root_conflict(block)) {
             Some(conflict) => ApiError::new(Cause::WitnessConflict, conflict),
+            None if access == Access::ReadOnly
+                && matches!(state, WitnessState::Downloading | WitnessState::Unavailable) =>
+            {
+                let message = "the relay lacks bytes of this witness, and the read-only token starts \
+                               no download of a witness that it has evicted or missed";
+                ApiError::new(Cause::WitnessNotAvailable(state), message)
+            }
             None => ApiError::witness_not_available(state, find_rejected_root(api, block)),
         }
     })
@@ -120,14 +135,19 @@ fn find_witness(
 
 pub(super) async fn acquire_response_slot(
     api: &Api,
+    access: Access,
     block: BlockId,
     closer: ConnectionCloser,
     deadline: Instant,
 ) -> Result<Arc<ResponseSlot>, ApiError> {
-    let is_newest = api.relay.engine.query_node(|node| is_newest_block(node, block));
-    let slot = cancel_on_eof(api.response_slots.acquire_slot(block, is_newest, closer));
+    let class = match api.relay.engine.query_node(|node| is_newest_block(node, block)) {
+        _ if access == Access::ReadOnly => SlotClass::Reader,
+        true => SlotClass::NewestBlock,
+        false => SlotClass::OlderBlock,
+    };
+    let slot = cancel_on_eof(api.response_slots.acquire_slot(block, class, closer));
     timeout_at(deadline.max(Instant::now() + SLOT_WAIT_MIN), slot).await.map_err(|_| {
-        let message = format!("{RESPONSES_MAX} other witness responses are in progress");
+        let message = format!("{} other witness responses are in progress", class.get_capacity());
         ApiError::new(Cause::TooManyReads, message)
     })
 }
@@ -214,8 +234,18 @@ pub(super) async fn post_verdict(
 }
 
 impl Api {
-    /// Makes the core fetch the body again if it was evicted.
-    pub(super) fn demand_witness(&self, block: BlockId) {
-        self.relay.engine.update_node(|node, now| node.demand_witness(now, block));
+    /// Makes the core fetch the body again if it was evicted. A reader's download would take link
+    /// capacity and memory from the validator's.
+    pub(super) fn demand_witness(&self, access: Access, block: BlockId) {
+        if access == Access::Full {
+            self.relay.engine.update_node(|node, now| node.demand_witness(now, block));
+        }
+    }
+
+    /// The metric raises an alert about the validator, so it omits readers.
+    pub(super) fn record_read_timeout(&self, access: Access) {
+        if access == Access::Full {
+            self.relay.metrics.record_witness_timeout();
+        }
     }
 }

@@ -1,4 +1,4 @@
-//! Gives the first read of the newest block priority over the reads of older ones.
+//! Gives the first read of the newest block priority over the reads of older ones, and of readers.
 //!
 //! All responses share one thread, so a validator that catches up would slow its own read of the live
 //! block by the number of its other reads. Those wait only while that read copies a backlog, not while
@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use witness_protocol::{BlockId, ReadResult};
 
-use super::Api;
+use super::{Access, Api};
 use crate::engine_handle::RelayNode;
 
 /// A response has a backlog if the chunk this far ahead is in memory: 1 MiB.
@@ -28,13 +28,18 @@ pub(super) fn is_newest_block(node: &RelayNode, block: BlockId) -> bool {
 
 impl Api {
     /// Call this before each batch of a response. It sleeps at most once, so no read starves.
-    pub(super) async fn apply_read_priority(&self, block: BlockId, next_index: u32) {
+    pub(super) async fn apply_read_priority(
+        &self,
+        access: Access,
+        block: BlockId,
+        next_index: u32,
+    ) {
         let (is_newest, has_backlog) = self.relay.engine.query_node(|node| {
             let ahead = node.read_chunks(block, next_index + BACKLOG_CHUNKS, 1);
             (is_newest_block(node, block), matches!(ahead, ReadResult::Chunks(_)))
         });
         let reserved_at = *self.read_priority.0.lock();
-        if !is_newest {
+        if !is_newest || access == Access::ReadOnly {
             if reserved_at.is_some_and(|at| at.elapsed() < RESERVATION) {
                 tokio::time::sleep(RESERVATION).await;
             }

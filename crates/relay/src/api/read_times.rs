@@ -8,7 +8,7 @@ use tracing::warn;
 use witness_client::types::TimelineBody;
 use witness_protocol::{BlockId, Timestamp};
 
-use super::Api;
+use super::{Access, Api};
 use crate::delay_cause::list_delay_causes;
 
 /// Blocks whose first read is remembered: more than an hour of them.
@@ -49,8 +49,11 @@ impl ReadTimes {
 }
 
 impl Api {
-    /// Records that the last byte of `block` was written to a client, and how long that took.
-    pub(super) fn record_read_completion(&self, block: BlockId) {
+    /// Records that the last byte of `block` was written to the validator, and how long that took.
+    pub(super) fn record_read_completion(&self, access: Access, block: BlockId) {
+        if access == Access::ReadOnly {
+            return;
+        }
         let now = self.relay.engine.clock.get_time();
         let Some(started_at) = self.read_times.record_completion(block, now) else { return };
         let bodies = self.list_timelines(block.height);

@@ -18,18 +18,32 @@ use super::server::ConnectionCloser;
 
 /// For the newest block, and again for all older ones. Each response pins its connection's buffer and
 /// one batch of chunks, 0.5 MiB, or from disk 0.75 MiB.
-pub(super) const RESPONSES_MAX: usize = 64;
+const RESPONSES_MAX: usize = 64;
+/// The responses of the read-only token share the API's thread with the validator's calls.
+const READER_RESPONSES_MAX: usize = 8;
 
 /// A response that is idle for this long can lose its slot.
 const IDLE_DURATION_MAX: Duration = Duration::from_secs(2);
 
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Separate limits, so that no number of reads of older blocks delays the newest one.
-#[derive(Default)]
+/// Each has its own limit, so that no number of other reads delays that of the newest block.
+#[derive(Clone, Copy)]
+pub(super) enum SlotClass {
+    NewestBlock,
+    OlderBlock,
+    Reader,
+}
+
+impl SlotClass {
+    pub(super) fn get_capacity(self) -> usize {
+        if matches!(self, Self::Reader) { READER_RESPONSES_MAX } else { RESPONSES_MAX }
+    }
+}
+
 pub(super) struct ResponseSlots {
-    newest_block: SlotPool,
-    older_blocks: SlotPool,
+    /// By [`SlotClass`].
+    pools: [SlotPool; 3],
     pub(super) clock: Arc<RunTimeClock>,
 }
 
@@ -72,10 +86,10 @@ impl ResponseSlots {
     pub(super) async fn acquire_slot(
         &self,
         block: BlockId,
-        is_newest_block: bool,
+        class: SlotClass,
         closer: ConnectionCloser,
     ) -> Arc<ResponseSlot> {
-        let pool = if is_newest_block { &self.newest_block } else { &self.older_blocks };
+        let pool = &self.pools[class as usize];
         let mut slots = pool.slots.lock().await;
         let _permit = loop {
             match timeout(IDLE_CHECK_INTERVAL, pool.permits.clone().acquire_owned()).await {
@@ -91,9 +105,14 @@ impl ResponseSlots {
     }
 }
 
-impl Default for SlotPool {
+impl Default for ResponseSlots {
     fn default() -> Self {
-        Self { permits: Arc::new(Semaphore::new(RESPONSES_MAX)), slots: Default::default() }
+        let pools =
+            [SlotClass::NewestBlock, SlotClass::OlderBlock, SlotClass::Reader].map(|class| {
+                let permits = Arc::new(Semaphore::new(class.get_capacity()));
+                SlotPool { permits, slots: Default::default() }
+            });
+        Self { pools, clock: Arc::default() }
     }
 }
 
@@ -117,6 +136,7 @@ fn close_longest_idle_response(
 mod tests {
     use futures_util::FutureExt;
 
+    use super::SlotClass::*;
     use super::*;
 
     fn build_block(height: u64) -> BlockId {
@@ -127,7 +147,8 @@ mod tests {
     async fn response_that_waits_for_a_download_yields_only_to_another_block() {
         let (slots, mut held) = (ResponseSlots::default(), Vec::new());
         let acquire_slot = |height| {
-            let slot = slots.acquire_slot(build_block(height), true, ConnectionCloser::default());
+            let slot =
+                slots.acquire_slot(build_block(height), NewestBlock, ConnectionCloser::default());
             timeout(10 * IDLE_DURATION_MAX, slot)
         };
         for _ in 0..RESPONSES_MAX {
@@ -143,7 +164,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn pause_of_the_relay_does_not_count_as_idle_time() {
         let (slots, mut held) = (ResponseSlots::default(), Vec::new());
-        let acquire_slot = || slots.acquire_slot(build_block(1), true, ConnectionCloser::default());
+        let acquire_slot =
+            || slots.acquire_slot(build_block(1), NewestBlock, ConnectionCloser::default());
         for _ in 0..RESPONSES_MAX {
             held.push(acquire_slot().await);
         }
@@ -160,7 +182,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn pause_without_a_waiting_request_does_not_count_as_idle_time() {
         let (slots, mut held) = (ResponseSlots::default(), Vec::new());
-        let acquire_slot = || slots.acquire_slot(build_block(1), true, ConnectionCloser::default());
+        let acquire_slot =
+            || slots.acquire_slot(build_block(1), NewestBlock, ConnectionCloser::default());
         for _ in 0..RESPONSES_MAX {
             held.push(acquire_slot().await);
         }
@@ -175,29 +198,28 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn closes_only_the_longest_idle_response_and_never_a_busy_one() {
         let (slots, mut held) = (ResponseSlots::default(), Vec::new());
-        let acquire_slot = |is_newest_block| {
-            let slot =
-                slots.acquire_slot(build_block(1), is_newest_block, ConnectionCloser::default());
+        let acquire_slot = |class| {
+            let slot = slots.acquire_slot(build_block(1), class, ConnectionCloser::default());
             timeout(10 * IDLE_DURATION_MAX, slot)
         };
         for _ in 0..RESPONSES_MAX {
-            held.push(acquire_slot(false).await.unwrap());
+            held.push(acquire_slot(OlderBlock).await.unwrap());
         }
         let list_closed_indexes = |held: &[Arc<ResponseSlot>]| {
             let is_closed =
                 |index: &usize| held[*index].closer.wait_for_close().now_or_never().is_some();
             (0..RESPONSES_MAX).filter(is_closed).collect::<Vec<_>>()
         };
-        assert!(acquire_slot(false).await.is_err());
+        assert!(acquire_slot(OlderBlock).await.is_err());
         assert!(list_closed_indexes(&held).is_empty());
-        assert!(acquire_slot(true).await.is_ok());
+        assert!(acquire_slot(NewestBlock).await.is_ok());
 
         held[7].mark_idle(IdleCause::Client);
         tokio::time::sleep(IDLE_CHECK_INTERVAL).await;
         held[3].mark_idle(IdleCause::Client);
-        assert!(acquire_slot(false).await.is_err());
+        assert!(acquire_slot(OlderBlock).await.is_err());
         assert_eq!(list_closed_indexes(&held), [7]);
         held.remove(7);
-        assert!(acquire_slot(false).await.is_ok());
+        assert!(acquire_slot(OlderBlock).await.is_ok());
     }
 }

@@ -4,7 +4,6 @@ use std::io;
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -21,7 +20,9 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{Notify, Semaphore, watch};
 use witness_transport::{SocketPool, Source, accept_stream, get_pool_capacity};
 
+use super::access::ConnectionTokens;
 use super::half_close::SharedStream;
+use crate::tokens::TokenHashes;
 
 /// Further clients wait in the listen backlog.
 const CONNECTIONS_MAX: usize = 4096;
@@ -55,26 +56,6 @@ impl ConnectionCloser {
     }
 }
 
-/// Reports that a request had the token. Its connection is then exempt from eviction, and ends with
-/// that token.
-#[derive(Default)]
-pub(super) struct TokenSignal {
-    has_token: AtomicBool,
-    notify: Notify,
-}
-
-impl TokenSignal {
-    pub(super) fn report_token(&self) {
-        self.has_token.store(true, Ordering::Relaxed);
-        self.notify.notify_one();
-    }
-
-    /// Returns when a token that the connection has presented is replaced.
-    async fn wait_for_revocation(&self, mut token_hash: watch::Receiver<blake3::Hash>) {
-        while token_hash.changed().await.is_ok() && !self.has_token.load(Ordering::Relaxed) {}
-    }
-}
-
 pub(super) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
     socket.set_reuseaddr(true)?;
@@ -94,22 +75,23 @@ pub(super) async fn serve_http(
     listener: TcpListener,
     router: Router,
     buffer_bytes: usize,
-    token_hash: watch::Sender<blake3::Hash>,
+    tokens: watch::Sender<TokenHashes>,
 ) {
     let connection_slots = Arc::new(Semaphore::new(CONNECTIONS_MAX));
     let tokenless_sockets = Arc::new(SocketPool::new(get_pool_capacity));
     loop {
         let slot = connection_slots.clone().acquire_owned().await;
         let (stream, address) = accept_stream(&listener).await;
-        let (pool, token_signal) = (tokenless_sockets.clone(), Arc::new(TokenSignal::default()));
-        let token_hash = token_hash.subscribe();
-        let request_signal = token_signal.clone();
+        let (pool, presented_tokens) =
+            (tokenless_sockets.clone(), Arc::new(ConnectionTokens::default()));
+        let tokens = tokens.subscribe();
+        let request_tokens = presented_tokens.clone();
         let router = TowerToHyperService::new(router.clone());
         let closer = ConnectionCloser::default();
         let request_closer = closer.clone();
         let service = service_fn(move |mut request: hyper::Request<Incoming>| {
             request.extensions_mut().insert(request_closer.clone());
-            request.extensions_mut().insert(request_signal.clone());
+            request.extensions_mut().insert(request_tokens.clone());
             router.call(request.map(|body| DrainingBody(Some(body))))
         });
         let stream = SharedStream(Arc::new(stream));
@@ -122,11 +104,11 @@ pub(super) async fn serve_http(
             .serve_connection(TokioIo::new(stream.clone()), service);
         let connection = stream.run_connection(closer.clone(), connection);
         tokio::spawn(async move {
-            let wait_for_token = token_signal.notify.notified();
+            let wait_for_token = presented_tokens.first_token.notified();
             tokio::select! {
                 // No request makes progress after its token is revoked.
                 biased;
-                () = token_signal.wait_for_revocation(token_hash) => {}
+                () = presented_tokens.wait_for_revocation(tokens) => {}
                 None = pool.run_in_slot(Source::from(address.ip()), wait_for_token) => {}
                 result = connection => tracing::trace!(?result, "API connection ended"),
                 () = closer.wait_for_close() => tracing::debug!("closed a stalled API connection"),

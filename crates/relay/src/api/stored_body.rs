@@ -14,7 +14,7 @@ use witness_body_store::{BodyCache, READ_RETRY_DELAY, is_transient_error};
 use witness_commitment::{Commitment, VerifiedChunk, verify_chunk};
 use witness_transport::warn_about_peer;
 
-use super::{Api, ApiError, Cause, run_blocking};
+use super::{Access, Api, ApiError, Cause, run_blocking};
 
 /// Concurrent reads from disk. Each also hashes, so more would take the cores from live blocks.
 pub(super) const DISK_READS_MAX: usize = 2;
@@ -56,6 +56,7 @@ impl StoredReader {
     pub(super) async fn read_batch(
         &mut self,
         api: &Arc<Api>,
+        access: Access,
         commitment: Commitment,
         first_index: u32,
         deadline: Instant,
@@ -65,35 +66,39 @@ impl StoredReader {
             self.pending.clear();
         }
         let mut index = self.pending.back().map_or(first_index, |batch| batch.first_index);
-        while index + CHUNKS_PER_READ < commitment.get_chunk_count()
+        while access == Access::Full
+            && index + CHUNKS_PER_READ < commitment.get_chunk_count()
             && self.pending.len() < RESPONSE_READ_AHEAD_BATCHES_MAX
             && let Ok(_slot) = api.read_ahead_slots.clone().try_acquire_owned()
         {
             index += CHUNKS_PER_READ;
-            let task = tokio::spawn(read_stored_batch(api.clone(), commitment, index, deadline));
+            let task =
+                tokio::spawn(read_stored_batch(api.clone(), access, commitment, index, deadline));
             self.pending.push_back(PendingBatch { first_index: index, task, _slot });
         }
         match batch {
             Some(mut batch) => (&mut batch.task).await.map_err(|_| ApiError::stopping())?,
-            None => read_stored_batch(api.clone(), commitment, first_index, deadline).await,
+            None => read_stored_batch(api.clone(), access, commitment, first_index, deadline).await,
         }
     }
 }
 
 async fn read_stored_batch(
     api: Arc<Api>,
+    access: Access,
     commitment: Commitment,
     first_index: u32,
     deadline: Instant,
 ) -> BatchResult {
     let indexes = first_index..commitment.get_chunk_count().min(first_index + CHUNKS_PER_READ);
     let read = move |cache: &BodyCache| read_stored_chunks(cache, commitment, indexes)?.collect();
-    Ok(read_from_disk(&api, commitment, deadline, read).await?.unwrap_or_default())
+    Ok(read_from_disk(&api, access, commitment, deadline, read).await?.unwrap_or_default())
 }
 
 /// Verifies every chunk of a stored body, without keeping any. A damaged body is discarded.
 pub(super) async fn is_stored_body_intact(
     api: &Api,
+    access: Access,
     commitment: Commitment,
     deadline: Instant,
 ) -> Result<bool, ApiError> {
@@ -104,7 +109,7 @@ pub(super) async fn is_stored_body_intact(
         let chunks = read_stored_chunks(cache, commitment, 0..commitment.get_chunk_count())?;
         chunks.take_while(|_| weak_request.strong_count() > 0).try_for_each(|chunk| chunk.map(drop))
     };
-    let verification = read_from_disk(api, commitment, deadline, verify);
+    let verification = read_from_disk(api, access, commitment, deadline, verify);
     let result = timeout_at(deadline.max(Instant::now() + VERIFICATION_WAIT_MIN), verification);
     let result = result.await.map_err(|_| {
         let message = "the disk is too slow or too busy to verify the stored witness in time";
@@ -117,15 +122,20 @@ pub(super) async fn is_stored_body_intact(
 /// descriptors or memory is an error from `deadline` on.
 async fn read_from_disk<T: Send + 'static>(
     api: &Api,
+    access: Access,
     commitment: Commitment,
     deadline: Instant,
     read: impl FnOnce(&BodyCache) -> io::Result<T> + Send + 'static,
 ) -> Result<Option<T>, ApiError> {
     let relay = api.relay.clone();
+    let reader_slot = match access {
+        Access::Full => None,
+        Access::ReadOnly => Some(api.reader_limits.disk_read_slot.clone().acquire_owned().await),
+    };
     let slot = api.disk_read_slots.clone().acquire_owned().await;
     let result = run_blocking(move || {
         // A blocking call outlives a request whose client has gone, so it holds the slot itself.
-        let _slot = slot;
+        let _slots = (slot, reader_slot);
         read(&relay.body_queue.cache)
     });
     let error = match result.await {

@@ -28,7 +28,7 @@ use super::extract::{JsonBody, Query, WaitQuery, parse_json};
 use super::read::acquire_response_slot;
 use super::server::ConnectionCloser;
 use super::witness_body::WitnessReader;
-use super::{Api, ApiError, ApiState, Cause, describe_commitment, run_blocking};
+use super::{Access, Api, ApiError, ApiState, Cause, describe_commitment, run_blocking};
 use crate::engine_handle::RelayNode;
 use crate::waiters::Interest;
 
@@ -159,10 +159,13 @@ impl RangeReader {
         self.unprefetched_bytes +=
             commitment.witness_len.max(BYTES_PER_PREFETCH / WITNESSES_PER_PREFETCH);
         let block = BlockId::from(&commitment);
-        let slot = acquire_response_slot(&self.api, block, self.closer.clone(), deadline).await?;
+        let slot =
+            acquire_response_slot(&self.api, Access::Full, block, self.closer.clone(), deadline)
+                .await?;
         // A damaged file is fetched again, which gets a timeout of its own.
         let deadline = WaitQuery { timeout_ms: self.timeout_ms }.compute_deadline();
-        let witness = WitnessReader::new(self.api.clone(), commitment, false, deadline, slot);
+        let witness =
+            WitnessReader::new(self.api.clone(), Access::Full, commitment, false, deadline, slot);
         self.witness = Some((block, witness));
         Ok(Some(line))
     }

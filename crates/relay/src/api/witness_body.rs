@@ -18,7 +18,7 @@ use witness_protocol::{BlockId, ReadResult, WitnessState};
 use super::response_slots::{IdleCause, ResponseSlot};
 use super::shared_buffers::BufferWriter;
 use super::stored_body::StoredReader;
-use super::{Api, ApiError, Interest};
+use super::{Access, Api, ApiError, Interest};
 use crate::engine_handle::RelayNode;
 
 const CHUNKS_PER_BATCH: u32 = 4;
@@ -37,6 +37,7 @@ const CHUNK_WAIT_MIN: Duration = Duration::from_secs(2);
 
 pub(super) struct WitnessReader {
     api: Arc<Api>,
+    access: Access,
     block: BlockId,
     commitment: Commitment,
     is_streamed: bool,
@@ -64,6 +65,7 @@ impl AsRef<[u8]> for LastChunk {
 impl WitnessReader {
     pub(super) fn new(
         api: Arc<Api>,
+        access: Access,
         commitment: Commitment,
         is_streamed: bool,
         deadline: Instant,
@@ -73,6 +75,7 @@ impl WitnessReader {
         slot.mark_idle(IdleCause::Client);
         Self {
             api,
+            access,
             block,
             commitment,
             is_streamed,
@@ -108,7 +111,7 @@ impl WitnessReader {
                 return Ok(Some((progress, Some((reader, writer)))));
             }
             writer.finish_write();
-            reader.api.record_read_completion(reader.block);
+            reader.api.record_read_completion(reader.access, reader.block);
             Ok(Some((progress, None)))
         }))
     }
@@ -118,7 +121,7 @@ impl WitnessReader {
         let started_at = Instant::now();
         while self.batch.is_empty() && self.next_index < self.commitment.get_chunk_count() {
             self.slot.mark_busy();
-            self.api.apply_read_priority(self.block, self.next_index).await;
+            self.api.apply_read_priority(self.access, self.block, self.next_index).await;
             self.batch = self.fetch_batch(count_max, started_at).await?.into();
             self.slot.mark_idle(IdleCause::Client);
         }
@@ -134,7 +137,7 @@ impl WitnessReader {
         if self.next_index < chunk_count {
             return Ok(Some(chunk.get_bytes().clone()));
         }
-        self.api.record_read_completion(self.block);
+        self.api.record_read_completion(self.access, self.block);
         Ok(Some(Bytes::from_owner(LastChunk { chunk, _slot: self.slot.clone() })))
     }
 
@@ -144,7 +147,7 @@ impl WitnessReader {
         count_max: u32,
         first_call_at: Instant,
     ) -> Result<Vec<VerifiedChunk>, ApiError> {
-        let Self { ref api, block, commitment, next_index, .. } = *self;
+        let Self { ref api, access, block, commitment, next_index, .. } = *self;
         let query = |node: &RelayNode| {
             match node.read_chunks(block, next_index, count_max as usize) {
                 ReadResult::Pending(state) => Err(state),
@@ -160,7 +163,7 @@ impl WitnessReader {
         };
         let chunks = match api.relay.engine.query_node(query) {
             Err(state) => {
-                let demand = || api.demand_witness(block);
+                let demand = || api.demand_witness(access, block);
                 if self.is_streamed {
                     self.slot.mark_idle(IdleCause::Download);
                 }
@@ -183,7 +186,7 @@ impl WitnessReader {
             chunks => chunks,
         };
         if chunks.as_ref().is_err_and(|state| !state.is_terminal()) {
-            api.relay.metrics.record_witness_timeout();
+            api.record_read_timeout(access);
         }
         if let Some(chunks) =
             chunks.map_err(|state| ApiError::witness_not_available(state, None))?
@@ -191,7 +194,7 @@ impl WitnessReader {
             return Ok(chunks);
         }
         let deadline = self.deadline.max(first_call_at + CHUNK_WAIT_MIN);
-        self.stored.read_batch(api, commitment, next_index, deadline).await
+        self.stored.read_batch(api, access, commitment, next_index, deadline).await
     }
 }
 

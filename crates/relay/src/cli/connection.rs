@@ -6,11 +6,13 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use witness_client::Client;
 use witness_relay::Config;
-use witness_relay::keys::read_token_file;
+use witness_relay::tokens::read_token_file;
 
 use super::output::{format_json, print_line};
 
 pub const DEFAULT_CONFIG_FILE: &str = "config.toml";
+const ADVICE: &str =
+    "no API token (--token-file selects another file, such as api.read_token_file)";
 
 #[derive(clap::Args)]
 pub struct ConnectionArguments {
@@ -20,7 +22,7 @@ pub struct ConnectionArguments {
     /// Overrides api.listen_address
     #[arg(long, value_name = "HOST:PORT", env = "WITNESS_RELAY_API_ADDRESS")]
     api_address: Option<String>,
-    /// Overrides api.token_file
+    /// Overrides api.token_file, for example with the file of the read-only token
     #[arg(long, value_name = "FILE", env = "WITNESS_RELAY_TOKEN_FILE")]
     token_file: Option<PathBuf>,
     /// Print JSON
@@ -44,7 +46,7 @@ impl ConnectionArguments {
                 (address, token_file.unwrap_or(api.token_file))
             }
         };
-        Ok(Client::new(&address, &read_token_file(&token_file)?)?)
+        Ok(Client::new(&address, &read_token_file(&token_file).context(ADVICE)?)?)
     }
 
     /// Prints `value` as JSON under `--json`, and otherwise the result of `format_text`.

@@ -9,9 +9,8 @@ use witness_commitment::{ChainId, PublicKey};
 use witness_relay::config::{Address, PeerAddress, read_roster_file};
 use witness_relay::files::create_file;
 use witness_relay::followers::check_gateway;
-use witness_relay::keys::{
-    generate_identity_key_file, generate_key_file, read_key_file, read_or_create_token_file,
-};
+use witness_relay::keys::{generate_identity_key_file, generate_key_file, read_key_file};
+use witness_relay::tokens::read_or_create_token_file;
 
 use super::connection::DEFAULT_CONFIG_FILE;
 use super::init_group::{GroupArguments, create_group};

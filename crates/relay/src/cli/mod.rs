@@ -47,7 +47,7 @@ Exit codes:
 enum Command {
     /// Create keys, an API token and a commented configuration
     Init(init::InitArguments),
-    /// Run a node until SIGTERM or SIGINT. SIGHUP reloads the roster, the token and the log filter
+    /// Run a node until SIGTERM or SIGINT. SIGHUP reloads the roster, the tokens and the log filter
     Run(node::NodeArguments),
     /// Check or print the configuration
     #[command(subcommand)]

@@ -7,8 +7,8 @@ use witness_client::Client;
 use witness_commitment::PublicKey;
 
 use crate::config::Config;
-use crate::keys::read_token_file;
 use crate::query::probe::ActivityDetector;
+use crate::tokens::read_token_file;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 

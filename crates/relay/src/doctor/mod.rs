@@ -14,10 +14,9 @@ mod settings;
 mod workload;
 
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use serde::Serialize;
 use witness_protocol::{Roster, StoredRosters};
 use witness_transport::Endpoint;
@@ -30,7 +29,6 @@ pub(crate) use self::settings::{NodeSettings, check_host, describe_small_segment
 pub use self::workload::{MonthlyTraffic, Workload};
 use crate::config::{Config, ConfigFiles};
 use crate::connector_host::create_endpoint;
-use crate::keys::check_token_file;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -65,11 +63,7 @@ impl<'a> Doctor<'a> {
         let files = config.read_files()?;
         let stored_rosters = config.check_storage(&files)?;
         config.check_listen_addresses()?;
-        // A start creates `data_directory` before the token file.
-        let is_created = |path: &Path| !path.exists() && config.data_directory.starts_with(path);
-        if !config.api.token_file.parent().is_some_and(|it| it != "" && is_created(it)) {
-            check_token_file(&config.api.token_file).context("api.token_file")?;
-        }
+        config.api.check_tokens(&config.data_directory)?;
         let rosters = files.roster.clone().map(Arc::new).into_iter();
         let latest_roster =
             rosters.chain(stored_rosters.get_latest().cloned()).max_by_key(|it| it.version);

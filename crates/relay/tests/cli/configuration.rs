@@ -52,7 +52,7 @@ fn template_documents_every_key_and_the_true_defaults() {
     let template = include_str!("../../src/cli/config_template.toml");
     let uncommented = template.replace("\n# ", "\n").replacen("IDENTITY", &"11".repeat(32), 1);
     let uncommented = uncommented.replace("AUTHORITY_PUBLIC_KEY", &"33".repeat(32));
-    let config: Config =
+    let mut config: Config =
         toml::from_str(&uncommented.replace("IDENTITY", &"22".repeat(32))).unwrap();
 
     let json = serde_json::to_string(&config).unwrap();
@@ -66,6 +66,10 @@ fn template_documents_every_key_and_the_true_defaults() {
     // Both are unset by default. One shows an example, and the other the cap that then applies.
     defaults.storage.retention_blocks.get_or_insert(64_000);
     defaults.storage.disk_cache_mib.get_or_insert(witness_body_store::DEFAULT_DISK_CACHE_MIB);
+    // These are unset by default, and show examples.
+    let api = &mut config.api;
+    (api.token_mode, api.token_group, api.read_token_file) = (None, None, None);
+    (api.read_token_mode, api.read_token_group) = (None, None);
     assert_eq!(
         (config.api, config.storage, config.log),
         (defaults.api, defaults.storage, defaults.log)

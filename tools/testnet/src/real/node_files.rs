@@ -10,7 +10,8 @@ use witness_checker::derive_probe_key;
 use witness_commitment::SecretKey;
 use witness_relay::Config;
 use witness_relay::config::{NetworkConfig, PeerAddress, StorageConfig};
-use witness_relay::keys::{read_or_create_token_file, write_key_file};
+use witness_relay::keys::write_key_file;
+use witness_relay::tokens::read_or_create_token_file;
 use witness_scenario::{CHAIN_ID, CongestionControl, Node, Plan, PublicKeys};
 
 use super::layout::Layout;

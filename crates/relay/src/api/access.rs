@@ -1,0 +1,184 @@
+//! What each token permits, and the limits that keep the read-only token's clients, the *readers*,
+//! from delaying the validator. `docs/access.md` lists them.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, to_bytes};
+use axum::extract::{MatchedPath, Request};
+use axum::http::header::{AUTHORIZATION, CONNECTION, CONTENT_TYPE};
+use axum::http::{HeaderMap, Method};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
+use tokio::time::{Instant, sleep_until};
+
+use super::{ApiError, Cause};
+use crate::tokens::TokenHashes;
+
+/// The routes that a reader may `GET`. It is refused every other call.
+const READ_ONLY_ROUTES: [&str; 13] = [
+    "/healthz",
+    "/readyz",
+    "/metrics",
+    "/v1/chain",
+    "/v1/schedule",
+    "/v1/roster",
+    "/v1/witnesses/{height}/{block_hash}",
+    "/v1/commitments/{height}/{block_hash}",
+    "/v1/evidence",
+    "/v1/peers",
+    "/v1/status",
+    "/v1/timeline/{height}",
+    "/v1/events",
+];
+
+/// A small part of the listener's connections, so that the validator always finds a free one.
+const READER_CONNECTIONS_MAX: usize = 64;
+/// The JSON responses that readers have not taken yet. One that is larger needs all of it.
+const READER_JSON_BYTES_MAX: usize = 32 << 20;
+/// Readers' handlers pause for this multiple of the time for which they have held the API's thread.
+const READER_PAUSE_FACTOR: u32 = 9;
+const HANDLER_DURATION_MAX: Duration = Duration::from_millis(200);
+
+/// The rights of a request. Each request with a token has it as an extension.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Access {
+    Full,
+    /// Its requests change nothing that the validator or the timeline depends on.
+    ReadOnly,
+}
+
+impl TokenHashes {
+    pub(super) fn find_access(&self, headers: &HeaderMap) -> Option<Access> {
+        let (scheme, token) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+        let hash = blake3::hash(token.trim().as_bytes());
+        [Access::Full, Access::ReadOnly].into_iter().find(|access| {
+            scheme.eq_ignore_ascii_case("bearer") && self.get_hash(*access) == Some(hash)
+        })
+    }
+
+    fn get_hash(&self, access: Access) -> Option<blake3::Hash> {
+        if access == Access::Full { Some(self.full) } else { self.read_only }
+    }
+}
+
+/// The tokens that a connection has presented. It is then exempt from eviction, and ends with each.
+#[derive(Default)]
+pub(super) struct ConnectionTokens {
+    /// By [`Access`].
+    hashes: Mutex<[Option<blake3::Hash>; 2]>,
+    reader_slot: Mutex<Option<OwnedSemaphorePermit>>,
+    pub(super) first_token: Notify,
+}
+
+impl ConnectionTokens {
+    pub(super) fn report_token(&self, access: Access, tokens: &TokenHashes) {
+        self.hashes.lock()[access as usize] = tokens.get_hash(access);
+        self.first_token.notify_one();
+    }
+
+    /// Returns when a token that the connection has presented is replaced.
+    pub(super) async fn wait_for_revocation(&self, mut tokens: watch::Receiver<TokenHashes>) {
+        let is_revoked = |tokens: &TokenHashes| {
+            let mut pairs =
+                self.hashes.lock().into_iter().zip([Some(tokens.full), tokens.read_only]);
+            pairs.any(|(presented, current)| presented.is_some() && presented != current)
+        };
+        _ = tokens.wait_for(is_revoked).await;
+    }
+}
+
+pub(super) struct ReaderLimits {
+    connections: Arc<Semaphore>,
+    json_bytes: Arc<Semaphore>,
+    /// The lock is fair, and its holder runs the next handler.
+    queue: tokio::sync::Mutex<()>,
+    resume_at: Mutex<Instant>,
+    /// Taken before a disk read slot, so that readers never hold both.
+    pub(super) disk_read_slot: Arc<Semaphore>,
+}
+
+impl Default for ReaderLimits {
+    fn default() -> Self {
+        Self {
+            connections: Arc::new(Semaphore::new(READER_CONNECTIONS_MAX)),
+            json_bytes: Arc::new(Semaphore::new(READER_JSON_BYTES_MAX)),
+            queue: Default::default(),
+            resume_at: Mutex::new(Instant::now()),
+            disk_read_slot: Arc::new(Semaphore::new(1)),
+        }
+    }
+}
+
+/// Keeps its part of [`READER_JSON_BYTES_MAX`] until the socket has taken it.
+struct ReservedBytes {
+    bytes: Bytes,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for ReservedBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl ReaderLimits {
+    /// Counts `connection` as a reader's until it ends. The error closes it.
+    pub(super) fn admit_connection(&self, connection: &ConnectionTokens) -> Result<(), ApiError> {
+        let mut slot = connection.reader_slot.lock();
+        *slot = slot.take().or_else(|| self.connections.clone().try_acquire_owned().ok());
+        slot.as_ref().map(drop).ok_or_else(|| {
+            let message = format!("the read-only token has {READER_CONNECTIONS_MAX} connections");
+            ApiError::new(Cause::TooManyReads, message)
+        })
+    }
+
+    pub(super) async fn serve_request(&self, request: Request, next: Next) -> Response {
+        let method = request.method();
+        // Without a route, the router responds with 404.
+        if let Some(route) = request.extensions().get::<MatchedPath>().map(MatchedPath::as_str)
+            && !(matches!(*method, Method::GET | Method::HEAD) && READ_ONLY_ROUTES.contains(&route))
+        {
+            let message = format!(
+                "the token is read-only: {method} {route} needs the token of api.token_file"
+            );
+            let error = ApiError::new(Cause::Forbidden, message);
+            return ([(CONNECTION, "close")], error).into_response();
+        }
+        let response = self.run_throttled(next.run(request)).await;
+        if response.headers().get(CONTENT_TYPE).is_none_or(|it| it != "application/json") {
+            return response;
+        }
+        let (head, body) = response.into_parts();
+        let bytes = to_bytes(body, usize::MAX).await.expect("a JSON body is in memory");
+        let byte_count = bytes.len().min(READER_JSON_BYTES_MAX) as u32;
+        let Ok(_permit) = self.json_bytes.clone().try_acquire_many_owned(byte_count) else {
+            let message = "clients of the read-only token have too many unread responses";
+            return ApiError::new(Cause::TooManyReads, message).into_response();
+        };
+        Response::from_parts(head, Body::from(Bytes::from_owner(ReservedBytes { bytes, _permit })))
+    }
+
+    async fn run_throttled<T>(&self, handler: impl Future<Output = T>) -> T {
+        {
+            let _turn = self.queue.lock().await;
+            let resume_at = *self.resume_at.lock();
+            sleep_until(resume_at).await;
+        }
+        let mut handler = pin!(handler);
+        poll_fn(|context| {
+            let (started_at, poll) = (Instant::now(), handler.as_mut().poll(context));
+            let mut resume_at = self.resume_at.lock();
+            // A pause of the process is not the handler's time.
+            let duration = started_at.elapsed().min(HANDLER_DURATION_MAX);
+            *resume_at = (*resume_at).max(Instant::now()) + duration * READER_PAUSE_FACTOR;
+            poll
+        })
+        .await
+    }
+}
