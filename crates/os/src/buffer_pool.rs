@@ -6,8 +6,10 @@
 //!
 //! The first touch of a page is slow, above all in a virtual machine: up to 4 ms a MiB
 //! (`journal/cpu-roofline.md`). So the pool grows to the cache's size right after the start.
+//! The relays of one process share it.
 
 use std::ops::{Deref, DerefMut, Range};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,6 +17,7 @@ use parking_lot::Mutex;
 use witness_commitment::CHUNK_LEN;
 
 use crate::slabs::{SECTOR_BYTES, SLOT_BYTES, Slab, Slabs, SlotMemory};
+use crate::threads::ThreadGroup;
 
 const POOLED_LEN_MIN: usize = CHUNK_LEN / 2;
 
@@ -30,34 +33,63 @@ const RELEASE_INTERVAL: Duration = Duration::from_secs(5);
 
 static POOL: Mutex<Slabs> = Mutex::new(Slabs::new());
 
-/// Keeps the pool at the size of a full memory cache, and never returns. A download evicts before
-/// it allocates, but an upload does not, so `is_producer` adds room for one.
-pub fn maintain_pool(memory_cache_bytes: usize, is_producer: bool) -> ! {
-    let upload_bytes = if is_producer { UPLOAD_BYTES_MAX.min(memory_cache_bytes / 4) } else { 0 };
-    let slot_count = (memory_cache_bytes + upload_bytes).div_ceil(CHUNK_LEN);
-    grow_pool(slot_count);
-    tracing::info!("the memory cache is allocated");
-    loop {
-        let take_count = POOL.lock().get_take_count();
-        std::thread::sleep(RELEASE_INTERVAL);
-        let unused_slabs = POOL.lock().remove_unused_slabs(slot_count, take_count);
-        // Unmapping takes milliseconds, so it happens outside the lock.
-        drop(unused_slabs);
+/// The sum of the slots of all [`PoolShare`]s.
+static SHARED_SLOT_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+/// One relay's part of the pool's size. Its drop unmaps the memory that is then unused and in excess.
+pub struct PoolShare {
+    slot_count: usize,
+}
+
+impl PoolShare {
+    /// A download evicts before it allocates, but an upload does not, so `is_producer` adds room for one.
+    pub fn new(memory_cache_bytes: usize, is_producer: bool) -> Self {
+        let upload_bytes =
+            if is_producer { UPLOAD_BYTES_MAX.min(memory_cache_bytes / 4) } else { 0 };
+        let slot_count = (memory_cache_bytes + upload_bytes).div_ceil(CHUNK_LEN);
+        SHARED_SLOT_COUNT.fetch_add(slot_count, Ordering::Relaxed);
+        Self { slot_count }
     }
 }
 
-/// Touches new memory, while no chunk is arriving, until the pool has `slot_count` slots.
-fn grow_pool(slot_count: usize) {
+impl Drop for PoolShare {
+    fn drop(&mut self) {
+        SHARED_SLOT_COUNT.fetch_sub(self.slot_count, Ordering::Relaxed);
+        release_excess(u64::MAX);
+    }
+}
+
+/// Keeps the pool at the size of all shares, until the calling thread's group stops.
+pub fn maintain_pool() {
+    let group = ThreadGroup::get_current();
     let mut seen_take_count = 0;
-    while POOL.lock().count_slots() < slot_count {
+    // New memory is touched only while no chunk is arriving.
+    while POOL.lock().count_slots() < SHARED_SLOT_COUNT.load(Ordering::Relaxed) {
         let take_count = POOL.lock().get_take_count();
-        if std::mem::replace(&mut seen_take_count, take_count) != take_count {
-            std::thread::sleep(IDLE_INTERVAL);
-        } else {
+        let is_idle = std::mem::replace(&mut seen_take_count, take_count) == take_count;
+        if !group.sleep_unless_stopping(if is_idle { Duration::ZERO } else { IDLE_INTERVAL }) {
+            return;
+        } else if is_idle {
             let slab = Slab::map_memory().touch_pages();
             POOL.lock().add_slab(slab);
         }
     }
+    tracing::info!("the memory cache is allocated");
+    loop {
+        let take_count = POOL.lock().get_take_count();
+        if !group.sleep_unless_stopping(RELEASE_INTERVAL) {
+            return;
+        }
+        release_excess(take_count);
+    }
+}
+
+/// Unmaps the slabs beyond the shares that were not used after `take_count`.
+fn release_excess(take_count: u64) {
+    let slot_count = SHARED_SLOT_COUNT.load(Ordering::Relaxed);
+    let unused_slabs = POOL.lock().remove_unused_slabs(slot_count, take_count);
+    // Unmapping takes milliseconds, so it happens outside the lock.
+    drop(unused_slabs);
 }
 
 /// A writable buffer whose initial content is unspecified. Overwrite all of it before freezing it.

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
+use tracing_subscriber::filter::Targets;
 use witness_commitment::{ChainId, PublicKey, SecretKey};
 use witness_protocol::limits::{DEADLINE_MS_RANGE, WITNESS_MIB_MAX};
 use witness_protocol::{Authorities, Roster, RosterError, StoredRosters, is_valid_address};
@@ -294,7 +295,7 @@ impl Config {
         })
     }
 
-    fn validate(&self) -> Result<()> {
+    pub(crate) fn validate(&self) -> Result<()> {
         let network = &self.network;
         for (key, value) in [
             ("network.uplink_mbit", network.uplink_mbit),
@@ -397,9 +398,23 @@ impl Config {
             read_token_file.is_some() || (read_token_mode.is_none() && read_token_group.is_none()),
             "api.read_token_mode and api.read_token_group need api.read_token_file"
         );
-        crate::logging::parse_filter(&self.log.filter)?;
+        parse_log_filter(&self.log.filter)?;
         Ok(())
     }
+}
+
+/// Parses a level (`info`) or a list of directives (`warn,witness_relay=debug`).
+pub(crate) fn parse_log_filter(filter: &str) -> Result<Targets> {
+    // `Targets` reads an empty level as `error`, and an unknown word as a target. Either would hide
+    // the warnings.
+    let has_empty_level = filter.split(',').any(|it| it.is_empty() || it.ends_with('='));
+    let targets = filter.parse::<Targets>().ok().filter(|_| !has_empty_level);
+    targets.filter(|targets| targets.default_level().is_some()).with_context(|| {
+        format!(
+            "log filter {filter:?} is invalid: expected error, warn, info, debug or trace, \
+             optionally followed by \",TARGET=LEVEL\""
+        )
+    })
 }
 
 /// Reads and validates the roster file at `path`: TOML, or the JSON of `GET /v1/roster`.

@@ -1,9 +1,11 @@
 //! Access to the protocol core from every thread.
 
 use std::io;
+use std::sync::Arc;
 use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
 use parking_lot::Mutex;
+use witness_os::threads::{ThreadGroup, watch_call};
 use witness_protocol::{Blake3Chunks, Engine, Event, Node, Timestamp};
 
 /// A socket's token is its connection ID.
@@ -47,8 +49,10 @@ impl Clock {
 /// The core behind a lock that is held for one call, never during I/O.
 ///
 /// Any thread may change the core, but only the driver executes its actions.
+/// A panic can leave the core in the middle of an update, so after one every call unwinds.
 pub(crate) struct EngineHandle {
     engine: Mutex<Box<dyn Engine<Blake3Chunks>>>,
+    threads: Arc<ThreadGroup>,
     driver_waker: mio::Waker,
     pub(crate) clock: Clock,
 }
@@ -61,7 +65,12 @@ impl EngineHandle {
         poll: &mio::Poll,
     ) -> io::Result<Self> {
         let driver_waker = mio::Waker::new(poll.registry(), WAKER_TOKEN)?;
-        Ok(Self { engine: Mutex::new(engine), driver_waker, clock })
+        Ok(Self {
+            engine: Mutex::new(engine),
+            threads: ThreadGroup::get_current(),
+            driver_waker,
+            clock,
+        })
     }
 
     /// Calls the engine without waking the driver. The time is read under the lock, so it never
@@ -70,12 +79,20 @@ impl EngineHandle {
         &self,
         call: impl FnOnce(&mut dyn Engine<Blake3Chunks>, Timestamp) -> T,
     ) -> T {
+        self.lock_engine(|engine| call(engine, self.clock.get_time()))
+    }
+
+    fn lock_engine<T>(&self, call: impl FnOnce(&mut dyn Engine<Blake3Chunks>) -> T) -> T {
         let mut engine = self.engine.lock();
-        call(engine.as_mut(), self.clock.get_time())
+        if self.threads.has_panicked() {
+            std::panic::resume_unwind(Box::new("another thread of the relay has panicked"));
+        }
+        // The panic is recorded before the lock is released.
+        watch_call(|| call(engine.as_mut()))
     }
 
     pub(crate) fn query_node<T>(&self, query: impl FnOnce(&RelayNode) -> T) -> T {
-        query(self.engine.lock().get_node())
+        self.lock_engine(|engine| query(engine.get_node()))
     }
 
     pub(crate) fn update_node<T>(&self, update: impl FnOnce(&mut RelayNode, Timestamp) -> T) -> T {

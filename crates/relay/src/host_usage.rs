@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use procfs::process::Process;
 use procfs::{CurrentSI, KernelStats};
 use rustix::time::{ClockId, clock_gettime};
+use witness_os::threads::{ThreadGroup, spawn_thread};
 use witness_protocol::{HostUsage, Timestamp};
 
 use crate::cgroups::{list_cgroup_directories, read_cpu_quota};
@@ -27,9 +28,9 @@ const SAMPLES_MAX: usize = 5120;
 pub(crate) struct HostSamples(Mutex<VecDeque<(Timestamp, HostUsage)>>);
 
 impl HostSamples {
-    /// Samples until `self` is dropped. The calling thread is the event loop that is measured.
+    /// Samples until the group of the calling thread stops. That thread is the event loop that is measured.
     pub(crate) fn start_sampling(self: &Arc<Self>, clock: Clock) -> std::io::Result<()> {
-        let (samples, thread_path) = (Arc::downgrade(self), fs::canonicalize("/proc/thread-self"));
+        let (samples, thread_path) = (self.clone(), fs::canonicalize("/proc/thread-self"));
         let sample_periodically = move || {
             let Some(event_loop) = thread_path.ok().and_then(|it| Process::new_with_root(it).ok())
             else {
@@ -37,14 +38,16 @@ impl HostSamples {
             };
             let mut cgroups = list_cgroup_directories("cpu").into_iter().flatten();
             let cgroup = cgroups.find(|directory| read_cpu_quota(directory).is_some());
-            while let Some(samples) = samples.upgrade() {
+            loop {
                 if let Some(totals) = read_totals(&event_loop, cgroup.as_deref()) {
                     samples.add_sample(clock.get_time(), totals);
                 }
-                std::thread::sleep(SAMPLE_INTERVAL);
+                if !ThreadGroup::get_current().sleep_unless_stopping(SAMPLE_INTERVAL) {
+                    return;
+                }
             }
         };
-        std::thread::Builder::new().name("host-usage".into()).spawn(sample_periodically).map(drop)
+        spawn_thread("host-usage", sample_periodically)
     }
 
     fn add_sample(&self, time: Timestamp, totals: HostUsage) {

@@ -1,19 +1,24 @@
 //! The witness relay: a sidecar that delivers verified block witnesses to stateless validators.
+//!
+//! A Rust node can run it in its own process: see [`Relay`], whose arguments are in [`types`].
 
 mod address;
 mod api;
 mod cgroups;
 pub mod config;
 mod connector_host;
+mod daemon;
 mod data_directory;
 pub mod delay_cause;
 pub mod doctor;
 mod driver;
 mod driver_handle;
 mod engine_handle;
+mod error;
 mod event_log;
 pub mod files;
 pub mod followers;
+mod handle;
 mod host_usage;
 pub mod html;
 pub mod keys;
@@ -32,9 +37,14 @@ pub mod tokens;
 mod unused_marker;
 mod waiters;
 
+pub use bytes::Bytes;
 pub use config::Config;
-pub use runtime::{EngineWrapper, run, run_with_loader};
+pub use daemon::{run, run_with_loader};
+pub use error::Error;
+pub use handle::{Relay, Witness};
+pub use runtime::EngineWrapper;
 pub use storage::{database, decode_rows};
+pub use witness_client::types;
 pub use witness_transport as transport;
 
 /// The version of this release.

@@ -8,12 +8,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 use tracing_subscriber::{Registry, reload};
 
-use crate::config::{LogConfig, LogFormat};
+use crate::config::{LogConfig, LogFormat, parse_log_filter};
 
 /// About a megabyte. Further lines are dropped and counted.
 const QUEUED_LINES_MAX: usize = 4096;
@@ -36,7 +36,7 @@ pub fn initialize_logging(config: &LogConfig) -> Result<()> {
         LogFormat::Text => layer.with_ansi(stderr().is_terminal()).boxed(),
         LogFormat::Json => layer.json().flatten_event(true).boxed(),
     };
-    let (filter, handle) = reload::Layer::new(parse_filter(&config.filter)?);
+    let (filter, handle) = reload::Layer::new(parse_log_filter(&config.filter)?);
     tracing_subscriber::registry().with(filter).with(layer).try_init()?;
     FILTER.get_or_init(|| handle);
     std::panic::set_hook(Box::new(|panic| {
@@ -48,7 +48,7 @@ pub fn initialize_logging(config: &LogConfig) -> Result<()> {
 
 /// Replaces the filter of the subscriber that [`initialize_logging`] has installed, if any.
 pub(crate) fn set_log_filter(filter: &str) -> Result<()> {
-    let filter = parse_filter(filter)?;
+    let filter = parse_log_filter(filter)?;
     Ok(FILTER.get().map_or(Ok(()), |handle| handle.reload(filter))?)
 }
 
@@ -95,18 +95,4 @@ impl Write for QueueWriter {
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
-}
-
-/// Parses a level (`info`) or a list of directives (`warn,witness_relay=debug`).
-pub(crate) fn parse_filter(filter: &str) -> Result<Targets> {
-    // `Targets` reads an empty level as `error`, and an unknown word as a target. Either would hide
-    // the warnings.
-    let has_empty_level = filter.split(',').any(|it| it.is_empty() || it.ends_with('='));
-    let targets = filter.parse::<Targets>().ok().filter(|_| !has_empty_level);
-    targets.filter(|targets| targets.default_level().is_some()).with_context(|| {
-        format!(
-            "log filter {filter:?} is invalid: expected error, warn, info, debug or trace, \
-             optionally followed by \",TARGET=LEVEL\""
-        )
-    })
 }

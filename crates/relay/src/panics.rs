@@ -1,7 +1,12 @@
-//! A panic on any thread ends the process.
+//! A panic on any thread stops the relay, and ends a daemon's process.
 //!
-//! Unwinding would release the core's lock in the middle of an update, and the async runtime would
-//! then catch the panic while the driver goes on with that state.
+//! Tokio catches a task's panic, and the other threads would continue with the state that it left.
+//! `clippy.toml` therefore allows no other way to start a task.
+
+#![expect(clippy::disallowed_methods)]
+
+use tokio::task::JoinHandle;
+use witness_os::threads::{watch_call, watch_future};
 
 /// The exit code of a Rust program whose main thread panics.
 const PANIC_EXIT_CODE: i32 = 101;
@@ -18,4 +23,16 @@ pub(crate) fn exit_on_panic() {
         print_panic(info);
         std::process::exit(PANIC_EXIT_CODE);
     }));
+}
+
+pub(crate) fn spawn_task<T: Send + 'static>(
+    future: impl Future<Output = T> + Send + 'static,
+) -> JoinHandle<T> {
+    tokio::spawn(watch_future(future))
+}
+
+pub(crate) fn spawn_blocking<T: Send + 'static>(
+    call: impl FnOnce() -> T + Send + 'static,
+) -> JoinHandle<T> {
+    tokio::task::spawn_blocking(|| watch_call(call))
 }

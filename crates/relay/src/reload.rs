@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use tokio::signal::unix::Signal;
-use tokio::task::spawn_blocking;
 use tracing::{info, warn};
 
 use crate::Config;
 use crate::api::ApiHandle;
 use crate::config::read_roster_file;
 use crate::logging::set_log_filter;
+use crate::panics::spawn_blocking;
 
 /// Returns the current configuration, with the overrides of the command line.
 pub(crate) type ConfigLoader = Arc<dyn Fn() -> Result<Config> + Send + Sync>;

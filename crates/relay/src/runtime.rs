@@ -2,10 +2,9 @@
 //!
 //! | Thread | Job |
 //! |---|---|
-//! | the caller's | async runtime: API, signals |
+//! | `api` | async runtime: the calls of the handle and of the HTTP API, and the stop |
 //! | `connector` | async runtime: dials, handshakes and query sessions |
 //! | `lookup`, on demand | one host name's resolution |
-//! | `log` | standard error |
 //! | `driver` | peer sockets and the core's actions |
 //! | `io-N`, under high load | decrypting, hashing and encrypting for the driver |
 //! | `host-usage` | samples of the kernel's CPU accounting |
@@ -14,47 +13,48 @@
 //! | `buffer-pool` | touches the pages of the memory cache, and releases the excess |
 //! | `blocking`, on demand | loading the stores, hashing uploads, signing, API reads from disk |
 
-use std::sync::Arc;
-use std::time::Duration;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::runtime::Handle;
-use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::mpsc;
+use anyhow::{Result, anyhow};
+use futures_util::future::{BoxFuture, join_all};
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::{Notify, Semaphore, mpsc, oneshot};
 use tracing::{info, warn};
 use witness_body_store::BodyQueue;
 use witness_client::types::RelayEvent;
 use witness_commitment::PublicKey;
-use witness_os::buffer_pool::maintain_pool;
+use witness_os::buffer_pool::{PoolShare, maintain_pool};
+use witness_os::threads::{ThreadGroup, spawn_thread, watch_call, watch_future};
 use witness_protocol::limits::{DEFAULT_DEADLINE_MS, DEFAULT_MAX_WITNESS_BYTES};
 use witness_protocol::wire::Extensions;
 use witness_protocol::{
     Blake3Chunks, Engine, Event, ExchangeConfig, Node, NodeConfig, PeerAddress, Record,
     StoreRecord, WaitingFor,
 };
-use witness_transport::{Connector, Session};
+use witness_transport::{Connector, Session, check_soft_file_limit};
 
-use crate::api;
+use crate::api::{ApiHandle, start_api};
 use crate::config::{Config, ConfigFiles};
 use crate::connector_host::{RelayConnectorHost, create_endpoint};
 use crate::doctor::{check_host, list_problems};
 use crate::driver::Driver;
 use crate::driver_handle::{Command, DriverHandle};
 use crate::engine_handle::{Clock, EngineHandle};
+use crate::error::Error;
 use crate::event_log::EventLog;
-use crate::logging::flush_log;
 use crate::metrics::Metrics;
+use crate::panics::{spawn_blocking, spawn_task};
 use crate::query;
-use crate::reload::{ConfigLoader, reload_on_signal};
 use crate::signer::Signers;
 use crate::sockets::listen_on;
 use crate::state::Relay;
 use crate::storage::{FLUSH_TIMEOUT, RecordStore, RelayBodyHost, Storage};
 use crate::waiters::Waiters;
 
-/// For calls in the blocking pool at a stop. With `FLUSH_TIMEOUT`, it is under 5 s.
-const BLOCKING_POOL_TIMEOUT: Duration = Duration::from_millis(500);
+/// For the threads that still run after the flush. With `FLUSH_TIMEOUT`, it is under 4 s.
+const JOIN_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The time from the start to the first warning that the node is not ready, and between repeats.
 const NOT_READY_DELAY: Duration = Duration::from_secs(5);
@@ -62,130 +62,234 @@ const NOT_READY_INTERVAL: Duration = Duration::from_secs(60);
 
 const BLOCKING_THREADS_MAX: usize = 64;
 
+/// The handle's calls in progress. Further ones wait.
+const CALLS_MAX: usize = 4096;
+
 /// Turns the node into the engine that runs, so that a test can alter its behavior.
 pub type EngineWrapper =
     Box<dyn FnOnce(Node<Blake3Chunks>) -> Box<dyn Engine<Blake3Chunks>> + Send>;
 
-/// Runs a node on the calling thread until SIGTERM or SIGINT, or until an error that it cannot survive.
-///
-/// It must not be called from an async runtime. It raises the process's soft limit on open files
-/// and catches SIGXFSZ, so that a file size limit acts like a full disk. A panic on any thread
-/// ends the process.
-///
-/// SIGHUP makes it read the token and roster files again.
-pub fn run(config: Config, wrapper: Option<EngineWrapper>) -> Result<()> {
-    let reloaded = config.clone();
-    run_with_loader(config, move || Ok(reloaded.clone()), wrapper)
+/// A call of the handle, which runs as a task of the `api` thread.
+pub(crate) type Call = Box<dyn FnOnce(ApiHandle) -> BoxFuture<'static, ()> + Send>;
+
+/// Tells the `api` thread to stop the relay.
+#[derive(Debug, Default)]
+pub(crate) struct StopSignal {
+    requested: Notify,
+    first_failure: OnceLock<Error>,
 }
 
-/// Like [`run`], but SIGHUP calls `load_config` first.
-pub fn run_with_loader(
-    config: Config,
-    load_config: impl Fn() -> Result<Config> + Send + Sync + 'static,
-    wrapper: Option<EngineWrapper>,
-) -> Result<()> {
-    let file_limit = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: file_limit, maximum: file_limit })
-        .context("cannot raise the limit on open files")?;
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .max_blocking_threads(BLOCKING_THREADS_MAX)
-        .thread_name("blocking")
-        .build()?;
-    let connector_runtime = tokio::runtime::Builder::new_multi_thread()
-        .enable_all()
-        .worker_threads(1)
-        .thread_name("connector")
-        .build()?;
-    let result = runtime.block_on(run_node(
-        config,
-        Arc::new(load_config),
-        wrapper,
-        connector_runtime.handle().clone(),
-    ));
-    connector_runtime.shutdown_background();
-    runtime.shutdown_timeout(BLOCKING_POOL_TIMEOUT);
-    flush_log();
-    result
-}
-
-async fn run_node(
-    config: Config,
-    load_config: ConfigLoader,
-    wrapper: Option<EngineWrapper>,
-    connector_runtime: Handle,
-) -> Result<()> {
-    let mut terminate = signal(SignalKind::terminate())?;
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let hangup = signal(SignalKind::hangup())?;
-    // Log rotation also sends the user-defined signals. A handler stays for the life of the process.
-    for ignored in [libc::SIGXFSZ, libc::SIGUSR1, libc::SIGUSR2] {
-        drop(signal(SignalKind::from_raw(ignored))?);
+impl StopSignal {
+    pub(crate) fn request_stop(&self) {
+        self.requested.notify_one();
     }
 
+    fn report_failure(&self, error: anyhow::Error) {
+        self.first_failure.get_or_init(|| Error::from_failure(error));
+        self.request_stop();
+    }
+}
+
+/// What outlives the relay's last task.
+struct Resources {
+    runtime: Runtime,
+    connector_runtime: Runtime,
+    /// Set when the stores are open. The relay's chunks are dropped before the share.
+    relay: OnceLock<(Arc<Relay>, PoolShare)>,
+}
+
+/// Runs a relay on the calling thread until `stop_signal`, and then releases all that it has.
+pub(crate) fn run_relay(
+    config: Config,
+    wrapper: Option<EngineWrapper>,
+    calls: mpsc::Receiver<Call>,
+    stop_signal: Arc<StopSignal>,
+) -> Result<(), Error> {
+    let panic_signal = stop_signal.clone();
+    ThreadGroup::new(move |description| panic_signal.report_failure(anyhow!(description))).enter();
+    let resources = Resources::create().map_err(Error::from_failure)?;
+    let serve = serve_until_stop(&config, wrapper, calls, &stop_signal, &resources);
+    // `watch_call` reports a panic.
+    let result =
+        catch_unwind(AssertUnwindSafe(|| watch_call(|| resources.runtime.block_on(serve))));
+    if let Ok(Err(error)) = result {
+        stop_signal.report_failure(error);
+    }
+    let result = resources.release();
+    stop_signal.first_failure.get().cloned().map_or(result, Err)
+}
+
+impl Resources {
+    fn create() -> Result<Self> {
+        let build_runtime = |builder: &mut Builder, thread_name| {
+            let group = ThreadGroup::get_current();
+            builder
+                .enable_all()
+                .thread_name(thread_name)
+                .on_thread_start(move || group.enter())
+                .build()
+        };
+        Ok(Self {
+            runtime: build_runtime(
+                Builder::new_current_thread().max_blocking_threads(BLOCKING_THREADS_MAX),
+                "blocking",
+            )?,
+            connector_runtime: build_runtime(
+                Builder::new_multi_thread().worker_threads(1),
+                "connector",
+            )?,
+            relay: OnceLock::new(),
+        })
+    }
+
+    fn release(self) -> Result<(), Error> {
+        let relay = self.relay.into_inner();
+        if let Some((relay, _)) = &relay {
+            // After a panic, the driver ends at its next call of the core.
+            relay.engine.wake_driver();
+            close_queues(relay);
+        }
+        // After a panic or during the start, no flush has preceded this.
+        let is_flushed = relay.is_some() && !ThreadGroup::get_current().has_panicked();
+        let deadline = Instant::now() + if is_flushed { JOIN_TIMEOUT } else { FLUSH_TIMEOUT };
+        for runtime in [self.connector_runtime, self.runtime] {
+            runtime.shutdown_timeout(deadline.saturating_duration_since(Instant::now()));
+        }
+        ThreadGroup::get_current().join_threads(deadline);
+        // Closing a signing record can wait for the disk. After an error, this thread has closed it.
+        _ = spawn_thread("release", || drop(relay));
+        ThreadGroup::get_current().join_threads(deadline);
+        if Instant::now() < deadline { Ok(()) } else { Err(Error::StopTimeout) }
+    }
+}
+
+async fn serve_until_stop(
+    config: &Config,
+    wrapper: Option<EngineWrapper>,
+    calls: mpsc::Receiver<Call>,
+    stop_signal: &Arc<StopSignal>,
+    resources: &Resources,
+) -> Result<()> {
     // Loading can take many seconds, and an exit at any point of it loses nothing.
-    let opened_config = config.clone();
+    let (opened_config, connector_runtime) =
+        (config.clone(), resources.connector_runtime.handle().clone());
     let (session_sender, query_sessions) = mpsc::channel(query::QUEUED_SESSIONS_MAX);
-    let opening = tokio::task::spawn_blocking(move || {
+    let opening = spawn_blocking(move || {
         open_relay(&opened_config, wrapper, connector_runtime, session_sender)
     });
     let (relay, driver, record_store) = tokio::select! {
         opened = opening => opened??,
-        _ = terminate.recv() => return Ok(()),
-        _ = interrupt.recv() => return Ok(()),
+        () = stop_signal.requested.notified() => return Ok(()),
     };
+    let memory_cache_bytes = (config.storage.memory_cache_mib as usize) << 20;
+    let is_producer = !relay.signers.list_producers().is_empty();
+    resources
+        .relay
+        .get_or_init(|| (relay.clone(), PoolShare::new(memory_cache_bytes, is_producer)));
+
     let bind = |address| relay.connector.bind_listener(address);
     let listen = |address| listen_on("network.listen_address", address, bind);
     relay.connector.start_tasks(config.network.listen_address.as_ref().map(listen).transpose()?);
-    let api = api::start_servers(&config, relay.clone())?;
+    let api = start_api(config, relay.clone())?;
     let queries = query::serve_queries(query_sessions, relay.clone(), api.clone());
-    relay.connector.get_runtime().spawn(queries);
-    tokio::spawn(reload_on_signal(hangup, config.clone(), load_config, api));
-    tokio::spawn(warn_until_ready(relay.clone()));
-
-    crate::panics::exit_on_panic();
-    let mut workers = start_threads(&config, &relay, driver, record_store)?;
+    relay.connector.get_runtime().spawn(watch_future(queries));
+    spawn_task(warn_until_ready(relay.clone()));
+    let workers = Workers::start(&relay, driver, record_store, stop_signal)?;
 
     tokio::select! {
-        _ = terminate.recv() => {}
-        _ = interrupt.recv() => {}
-        result = workers.wait_for_exit() => return result,
+        biased;
+        () = stop_signal.requested.notified() => {}
+        () = serve_calls(calls, api) => {}
     }
-    tokio::join!(stop_threads(&relay, workers), relay.signers.flush_records()).0
+    // After a panic, the stop is like a crash: no state in memory can be trusted.
+    if !ThreadGroup::get_current().has_panicked() {
+        info!("stopping");
+        let flush = tokio::time::timeout(FLUSH_TIMEOUT, workers.flush_and_stop(&relay));
+        _ = tokio::join!(flush, relay.signers.flush_records());
+    }
+    Ok(())
 }
 
-fn start_threads(
-    config: &Config,
+async fn serve_calls(mut calls: mpsc::Receiver<Call>, api: ApiHandle) {
+    let slots = Arc::new(Semaphore::new(CALLS_MAX));
+    while let Some(call) = calls.recv().await {
+        let (slot, call) = (slots.clone().acquire_owned().await, call(api.clone()));
+        spawn_task(async move {
+            call.await;
+            drop(slot);
+        });
+    }
+}
+
+/// The relay's own threads. Each receiver is closed when its thread has ended.
+struct Workers {
+    driver: oneshot::Receiver<()>,
+    storage: [oneshot::Receiver<()>; 3],
+}
+
+impl Workers {
+    fn start(
+        relay: &Arc<Relay>,
+        driver: Driver,
+        record_store: RecordStore,
+        stop_signal: &Arc<StopSignal>,
+    ) -> Result<Self> {
+        spawn_thread("buffer-pool", maintain_pool)?;
+        let storage = [
+            spawn_worker("records", relay, stop_signal, |relay| {
+                record_store.run(
+                    &relay.records,
+                    &relay.metrics,
+                    |record| report_durable(relay, record),
+                    || relay.body_queue.release_quota(),
+                )
+            })?,
+            spawn_worker("body-writer", relay, stop_signal, |relay| {
+                relay.body_queue.run_writer();
+                Ok(())
+            })?,
+            spawn_worker("body-reader", relay, stop_signal, |relay| {
+                relay.body_queue.run_reader();
+                Ok(())
+            })?,
+        ];
+        // The driver starts last, because nothing would stop it after an error here.
+        let driver = spawn_worker("driver", relay, stop_signal, |relay| {
+            relay.host_samples.start_sampling(relay.engine.clock)?;
+            Ok(driver.run()?)
+        })?;
+        Ok(Self { driver, storage })
+    }
+
+    /// Stops the driver, and then waits for the queued writes.
+    async fn flush_and_stop(self, relay: &Relay) {
+        relay.driver.send_command(Command::Stop).await;
+        _ = self.driver.await;
+        close_queues(relay);
+        join_all(self.storage).await;
+    }
+}
+
+/// Starts a thread whose error stops the relay.
+fn spawn_worker(
+    name: &str,
     relay: &Arc<Relay>,
-    driver: Driver,
-    record_store: RecordStore,
-) -> Result<Workers> {
-    let memory_cache_bytes = (config.storage.memory_cache_mib as usize) << 20;
-    let pool_thread = std::thread::Builder::new().name("buffer-pool".to_owned());
-    let is_producer = !relay.signers.list_producers().is_empty();
-    pool_thread.spawn(move || maintain_pool(memory_cache_bytes, is_producer))?;
-    let mut workers = Workers::new(relay.clone());
-    workers.spawn_thread("driver", |relay| {
-        relay.host_samples.start_sampling(relay.engine.clock)?;
-        Ok(driver.run()?)
+    stop_signal: &Arc<StopSignal>,
+    work: impl FnOnce(&Relay) -> Result<()> + Send + 'static,
+) -> Result<oneshot::Receiver<()>> {
+    let (relay, stop_signal, (exit_sender, exit)) =
+        (relay.clone(), stop_signal.clone(), oneshot::channel());
+    spawn_thread(name, move || {
+        work(&relay).unwrap_or_else(|error| stop_signal.report_failure(error));
+        drop(exit_sender);
     })?;
-    workers.spawn_thread("records", |relay| {
-        record_store.run(
-            &relay.records,
-            &relay.metrics,
-            |record| report_durable(relay, record),
-            || relay.body_queue.release_quota(),
-        )
-    })?;
-    workers.spawn_thread("body-writer", |relay| {
-        relay.body_queue.run_writer();
-        Ok(())
-    })?;
-    workers.spawn_thread("body-reader", |relay| {
-        relay.body_queue.run_reader();
-        Ok(())
-    })?;
-    Ok(workers)
+    Ok(exit)
+}
+
+/// Makes the storage threads write what is queued, and end.
+fn close_queues(relay: &Relay) {
+    relay.records.close();
+    relay.body_queue.close();
 }
 
 /// Acts on a record that has reached the disk.
@@ -199,25 +303,6 @@ fn report_durable(relay: &Relay, record: Record) {
         }
         _ => {}
     }
-}
-
-/// Stops the driver, and then gives the queued writes `FLUSH_TIMEOUT`.
-async fn stop_threads(relay: &Relay, mut workers: Workers) -> Result<()> {
-    info!("stopping");
-    relay.driver.send_command(Command::Stop).await;
-    workers.wait_for_exit().await?;
-    relay.records.close();
-    relay.body_queue.close();
-    let flush = async {
-        while workers.running_count > 0 {
-            workers.wait_for_exit().await?;
-        }
-        Ok(())
-    };
-    tokio::time::timeout(FLUSH_TIMEOUT, flush).await.unwrap_or_else(|_| {
-        warn!("stopping with unfinished writes, none of which was confirmed");
-        Ok(())
-    })
 }
 
 /// A sentry has no validator to receive a 503, so the log must say why it forwards nothing.
@@ -242,6 +327,7 @@ fn open_relay(
     connector_runtime: Handle,
     query_sessions: mpsc::Sender<Session>,
 ) -> Result<(Arc<Relay>, Driver, RecordStore)> {
+    config.validate()?;
     let files = config.read_files()?;
     let Storage { record_store, records, body_cache, signing_records, stored } =
         Storage::open(config, &files)?;
@@ -249,6 +335,7 @@ fn open_relay(
 
     let endpoint = create_endpoint(config, &files, stored.rosters.get_latest().map(Arc::as_ref))?;
     let mut start_warnings = list_problems(check_host(config, &endpoint));
+    start_warnings.extend(check_soft_file_limit());
     start_warnings.extend(record_store.damaged_path.as_ref().map(|path| {
         format!("the commitment store was damaged and is now {}: check the disk", path.display())
     }));
@@ -334,41 +421,5 @@ fn build_node_config(config: &Config, files: ConfigFiles, producers: Vec<PublicK
         extensions: Extensions::SUPPORTED,
         release: crate::RELEASE.to_owned(),
         seed: rand::random(),
-    }
-}
-
-/// The node's own threads. None of them returns before the stop unless it has failed.
-struct Workers {
-    relay: Arc<Relay>,
-    exit_sender: mpsc::Sender<Result<()>>,
-    exits: mpsc::Receiver<Result<()>>,
-    running_count: usize,
-}
-
-impl Workers {
-    fn new(relay: Arc<Relay>) -> Self {
-        let (exit_sender, exits) = mpsc::channel(1);
-        Self { relay, exit_sender, exits, running_count: 0 }
-    }
-
-    fn spawn_thread(
-        &mut self,
-        name: &'static str,
-        work: impl FnOnce(&Relay) -> Result<()> + Send + 'static,
-    ) -> Result<()> {
-        let (relay, exit_sender) = (self.relay.clone(), self.exit_sender.clone());
-        std::thread::Builder::new().name(name.to_owned()).spawn(move || {
-            let result = work(&relay);
-            // The receiver is gone if the node has already stopped.
-            let _ = exit_sender.blocking_send(result);
-        })?;
-        self.running_count += 1;
-        Ok(())
-    }
-
-    async fn wait_for_exit(&mut self) -> Result<()> {
-        let result = self.exits.recv().await.expect("self holds a sender");
-        self.running_count -= 1;
-        result
     }
 }

@@ -29,6 +29,14 @@ pub fn check_file_limit() -> Option<String> {
     })
 }
 
+/// Like [`check_file_limit`], for the soft limit of a process that has not raised it to the hard one.
+pub fn check_soft_file_limit() -> Option<String> {
+    let file_limit = get_file_limit();
+    (file_limit < 2 * POOL_CAPACITY_MAX && check_file_limit().is_none()).then(|| {
+        format!("the soft limit on open files is {file_limit}: raise it (nofile) to 65536")
+    })
+}
+
 fn get_file_limit() -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }

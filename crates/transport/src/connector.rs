@@ -14,6 +14,7 @@ use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tracing::debug;
 use witness_commitment::PublicKey;
+use witness_os::threads::watch_future;
 use witness_primitives::Timestamp;
 
 use crate::accept::{accept_stream, get_pool_capacity};
@@ -95,9 +96,9 @@ impl<Host: ConnectorHost> Connector<Host> {
     /// Accepts peers on `listener`, and resolves their names, for as long as the runtime runs.
     pub fn start_tasks(self: &Arc<Self>, listener: Option<TcpListener>) {
         if let Some(listener) = listener {
-            self.runtime.spawn(self.clone().accept_peers(listener));
+            self.runtime.spawn(watch_future(self.clone().accept_peers(listener)));
         }
-        self.runtime.spawn(self.clone().refresh_names());
+        self.runtime.spawn(watch_future(self.clone().refresh_names()));
     }
 
     /// Returns the endpoint, for dials that the host does not get.
@@ -123,7 +124,7 @@ impl<Host: ConnectorHost> Connector<Host> {
         uses_small_segments: bool,
     ) {
         let connector = self.clone();
-        self.runtime.spawn(async move {
+        self.runtime.spawn(watch_future(async move {
             let session = connector
                 .endpoint
                 .dial_with_segments(&address, identity, uses_small_segments)
@@ -133,7 +134,7 @@ impl<Host: ConnectorHost> Connector<Host> {
                 log_handshake_error(&address, &error);
                 connector.host.report_failed_dial(identity);
             }
-        });
+        }));
     }
 
     async fn refresh_names(self: Arc<Self>) {
@@ -175,7 +176,7 @@ impl<Host: ConnectorHost> Connector<Host> {
     async fn accept_peers(self: Arc<Self>, listener: TcpListener) {
         loop {
             let (stream, address) = accept_stream(&listener).await;
-            tokio::spawn(self.clone().accept_peer(stream, address));
+            tokio::spawn(watch_future(self.clone().accept_peer(stream, address)));
             // The new task takes its slot first, which closes a socket if the pool is full.
             tokio::task::yield_now().await;
         }

@@ -54,7 +54,7 @@ mod takeover;
 pub mod tls;
 mod writer;
 
-pub use accept::{accept_stream, check_file_limit, get_pool_capacity};
+pub use accept::{accept_stream, check_file_limit, check_soft_file_limit, get_pool_capacity};
 pub use connection::Connection;
 pub use connector::{Connector, ConnectorHost};
 pub use dial_hint::DialHint;

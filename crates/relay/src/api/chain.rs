@@ -31,7 +31,7 @@ const VIEW_BYTES_MAX: usize = 64 << 20;
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub(super) struct EpochQuery {
-    epoch: u64,
+    pub(super) epoch: u64,
 }
 
 impl Api {
@@ -52,6 +52,32 @@ impl Api {
         self.relay.waiters.wake_all();
         self.sync_records().await?;
         Ok(ChainBody { view: view.into(), not_applied })
+    }
+
+    pub(super) async fn apply_chain_view(
+        &self,
+        view: ChainView,
+        mut headers: Vec<PostedHeader>,
+    ) -> Result<ChainBody, ApiError> {
+        // Every root precedes the view, which lets an emptied relay make choices. A higher epoch removes
+        // the headers that precede it, so it takes all in its own hold of the lock.
+        if self.relay.engine.query_node(|node| node.get_chain_view().epoch) == view.epoch {
+            let last_batch = headers.split_off(headers.len().saturating_sub(HEADERS_PER_UPDATE));
+            self.add_headers(view.epoch, &std::mem::replace(&mut headers, last_batch)).await?;
+        }
+        self.update_chain(view, headers, true).await
+    }
+
+    pub(super) async fn apply_headers(
+        &self,
+        epoch: u64,
+        headers: &[PostedHeader],
+    ) -> Result<(), ApiError> {
+        self.relay.engine.query_node(|node| node.get_chain_view().check_epoch(epoch))?;
+        if self.add_headers(epoch, headers).await? {
+            self.sync_records().await?;
+        }
+        Ok(())
     }
 
     /// Adds `headers` in batches. Returns true if one is a correction, which must be durable before the reply.
@@ -98,16 +124,11 @@ pub(super) async fn put_chain(
     State(api): ApiState,
     JsonBody(json): JsonBody<Box<RawValue>, VIEW_BYTES_MAX>,
 ) -> Result<Json<ChainBody>, ApiError> {
-    let ChainRequest { epoch, turns, finalized_height, roster_version, mut headers } =
+    let ChainRequest { epoch, turns, finalized_height, roster_version, headers } =
         parse_long_json(json, parse_json).await?;
-    // Every root precedes the view, which lets an emptied relay make choices. A higher epoch removes
-    // the headers that precede it, so it takes all in its own hold of the lock.
-    if api.relay.engine.query_node(|node| node.get_chain_view().epoch) == epoch {
-        let last_batch = headers.split_off(headers.len().saturating_sub(HEADERS_PER_UPDATE));
-        api.add_headers(epoch, &std::mem::replace(&mut headers, last_batch)).await?;
-    }
-    let view = ChainView { epoch, turns, finalized_height, roster_version };
-    api.update_chain(view, headers, true).await.map(Json)
+    api.apply_chain_view(ChainView { epoch, turns, finalized_height, roster_version }, headers)
+        .await
+        .map(Json)
 }
 
 fn describe_schedule(ChainBody { view, not_applied }: ChainBody) -> Json<ScheduleBody> {
@@ -172,10 +193,7 @@ pub(super) async fn post_headers(
         _ => Ok(vec![parse_json(json)?]),
     });
     let headers = headers.await?;
-    api.relay.engine.query_node(|node| node.get_chain_view().check_epoch(epoch))?;
-    if api.add_headers(epoch, &headers).await? {
-        api.sync_records().await?;
-    }
+    api.apply_headers(epoch, &headers).await?;
     Ok(Json(json!({ "header_count": headers.len() })))
 }
 

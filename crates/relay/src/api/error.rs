@@ -112,6 +112,12 @@ impl ApiError {
     }
 }
 
+impl From<ApiError> for crate::error::Error {
+    fn from(error: ApiError) -> Self {
+        Self::Api(error.body)
+    }
+}
+
 impl From<ChainError> for ApiError {
     fn from(error: ChainError) -> Self {
         let (cause, advice, epoch) = match error {

@@ -4,6 +4,7 @@
 
 mod access;
 mod chain;
+mod direct;
 mod disk_stalls;
 mod error;
 mod error_cause;
@@ -56,8 +57,9 @@ use self::read_times::ReadTimes;
 use self::response_slots::ResponseSlots;
 use self::shared_buffers::SharedBuffers;
 use self::upload::UploadBudget;
-use crate::Config;
+use crate::config::{Address, ApiConfig, Config};
 use crate::engine_handle::RelayNode;
+use crate::panics::{spawn_blocking, spawn_task};
 use crate::sockets::listen_on;
 use crate::state::Relay;
 use crate::tokens::TokenHashes;
@@ -70,6 +72,7 @@ const METRICS_BUFFER_BYTES: usize = 8 << 10;
 /// The state of the handlers.
 struct Api {
     relay: Arc<Relay>,
+    config: ApiConfig,
     tokens: watch::Sender<TokenHashes>,
     reader_limits: ReaderLimits,
     /// The value of `Relay-Instance`.
@@ -92,7 +95,7 @@ struct Api {
 
 type ApiState = State<Arc<Api>>;
 
-/// A running API, for reloads of the configuration and for query sessions.
+/// A running API, for the handle, for reloads of the configuration and for query sessions.
 #[derive(Clone)]
 pub(crate) struct ApiHandle(Arc<Api>);
 
@@ -106,18 +109,31 @@ impl ApiHandle {
         self.0.tokens.send_replace(tokens);
     }
 
+    /// Reads the tokens, binds the API's listener, and serves it on the current runtime.
+    pub(crate) fn serve_http_api(&self) -> anyhow::Result<()> {
+        let config = &self.0.config;
+        self.set_tokens(config.load_tokens()?);
+        let (address, routes) = (&config.listen_address, build_api_routes());
+        serve_routes(&self.0, "api.listen_address", address, routes, API_BUFFER_BYTES)
+    }
+
     /// Acts like `PUT /v1/roster`, without waiting for the disk. An error changes nothing.
     pub(crate) fn apply_roster(&self, roster: Roster) -> anyhow::Result<()> {
         Ok(chain::apply_roster(&self.0, roster.into()).map(drop)?)
     }
 }
 
-/// Binds the API's listener and the optional one for metrics, and serves them on the current runtime.
-pub(crate) fn start_servers(config: &Config, relay: Arc<Relay>) -> anyhow::Result<ApiHandle> {
+/// Starts the API's tasks and the optional listener for metrics on the current runtime.
+pub(crate) fn start_api(config: &Config, relay: Arc<Relay>) -> anyhow::Result<ApiHandle> {
     let api = Arc::new(Api {
         started_at: relay.engine.clock.get_time(),
         relay,
-        tokens: watch::Sender::new(config.api.load_tokens()?),
+        config: config.api.clone(),
+        // No token is valid until `serve_http_api`.
+        tokens: watch::Sender::new(TokenHashes {
+            full: rand::random::<[u8; 32]>().into(),
+            read_only: None,
+        }),
         reader_limits: ReaderLimits::default(),
         instance: format!("{:016x}", rand::random::<u64>()),
         upload_budget: UploadBudget::default(),
@@ -134,28 +150,34 @@ pub(crate) fn start_servers(config: &Config, relay: Arc<Relay>) -> anyhow::Resul
         stalled_write_count: AtomicUsize::default(),
         is_readiness_forced: AtomicBool::default(),
     });
-    tokio::spawn(disk_stalls::detect_stalls(api.clone()));
-    tokio::spawn(monitoring::sample_disk_space(api.clone()));
-    tokio::spawn(pauses::detect_pauses(api.clone()));
-    let (api_address, metrics_address) =
-        (Some(&config.api.listen_address), config.metrics.listen_address.as_ref());
-    for (key, address, routes, buffer_bytes) in [
-        ("api.listen_address", api_address, build_api_routes(), API_BUFFER_BYTES),
-        ("metrics.listen_address", metrics_address, build_health_routes(), METRICS_BUFFER_BYTES),
-    ] {
-        let Some(address) = address else { continue };
-        let router = routes
-            .fallback(async || ApiError::new(Cause::UnknownPath, "no call has this path"))
-            .method_not_allowed_fallback(async || {
-                let message = "this path does not support this method";
-                ApiError::new(Cause::MethodNotAllowed, message)
-            })
-            .layer(from_fn_with_state(api.clone(), handle_request))
-            .with_state(api.clone());
-        let listener = listen_on(key, address, server::bind_listener)?;
-        tokio::spawn(server::serve_http(listener, router, buffer_bytes, api.tokens.clone()));
+    spawn_task(disk_stalls::detect_stalls(api.clone()));
+    spawn_task(monitoring::sample_disk_space(api.clone()));
+    spawn_task(pauses::detect_pauses(api.clone()));
+    if let Some(address) = &config.metrics.listen_address {
+        let routes = build_health_routes();
+        serve_routes(&api, "metrics.listen_address", address, routes, METRICS_BUFFER_BYTES)?;
     }
     Ok(ApiHandle(api))
+}
+
+/// `key` names `address` in errors.
+fn serve_routes(
+    api: &Arc<Api>,
+    key: &str,
+    address: &Address,
+    routes: Router<Arc<Api>>,
+    buffer_bytes: usize,
+) -> anyhow::Result<()> {
+    let router = routes
+        .fallback(async || ApiError::new(Cause::UnknownPath, "no call has this path"))
+        .method_not_allowed_fallback(async || {
+            ApiError::new(Cause::MethodNotAllowed, "this path does not support this method")
+        })
+        .layer(from_fn_with_state(api.clone(), handle_request))
+        .with_state(api.clone());
+    let listener = listen_on(key, address, server::bind_listener)?;
+    spawn_task(server::serve_http(listener, router, buffer_bytes, api.tokens.clone()));
+    Ok(())
 }
 
 fn build_health_routes() -> Router<Arc<Api>> {
@@ -260,7 +282,7 @@ impl Api {
 
 /// Runs disk I/O or hashing outside the API's thread.
 async fn run_blocking<T: Send + 'static>(call: impl FnOnce() -> T + Send + 'static) -> T {
-    tokio::task::spawn_blocking(call).await.expect("a blocking call panicked")
+    spawn_blocking(call).await.expect("a blocking call panicked")
 }
 
 pub(crate) fn describe_commitment(node: &RelayNode, announcement: &Announcement) -> CommitmentBody {

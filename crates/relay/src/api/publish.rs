@@ -16,6 +16,7 @@ use super::signing_status::{QUERY_TIMEOUT, describe_unrecorded_block};
 use super::upload::{Reservation, Upload, WitnessBody, check_witness_len, receive_witness};
 use super::{Api, ApiError, ApiState, Cause, describe_commitment, run_blocking};
 use crate::engine_handle::RelayNode;
+use crate::panics::spawn_task;
 use crate::signer::Signer;
 use crate::storage::SignError;
 
@@ -24,12 +25,12 @@ const BACKLOG_RECHECK_INTERVAL: Duration = Duration::from_millis(5);
 #[derive(Clone, Copy, Default, serde::Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub(super) struct PublishQuery {
-    timeout_ms: u64,
+    pub(super) timeout_ms: u64,
     /// No other key signs.
-    producer: Option<PublicKey>,
+    pub(super) producer: Option<PublicKey>,
     /// No other bytes are signed.
-    witness_root: Option<Hash>,
-    epoch: Option<u64>,
+    pub(super) witness_root: Option<Hash>,
+    pub(super) epoch: Option<u64>,
 }
 
 impl PublishQuery {
@@ -65,7 +66,7 @@ pub(super) async fn put_witness(
         let Query(query) = query?;
         let upload = receive_upload(&api, block, query, body?.0).await?;
         // A task of its own: once the block is signed, a client's disconnect must not stop the rest.
-        tokio::spawn(publish_upload(api.clone(), block, query, upload))
+        spawn_task(publish_upload(api.clone(), block, query, upload))
             .await
             .expect("publishing panicked")
     };
@@ -179,7 +180,7 @@ async fn publish_upload(
         result
     });
     let body_result = api.watch_write(body_result).await;
-    tokio::spawn(release_memory(api.clone(), commitment.compute_id(), upload.reservation));
+    spawn_task(release_memory(api.clone(), commitment.compute_id(), upload.reservation));
     body_result.map_err(|error| {
         ApiError::storage_failed(format!("the witness is signed, but cannot be stored: {error}"))
     })?;

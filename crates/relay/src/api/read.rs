@@ -24,17 +24,20 @@ use super::stored_body::is_stored_body_intact;
 use super::witness_body::WitnessReader;
 use super::{Access, Api, ApiError, ApiState, Cause, Interest, describe_commitment};
 use crate::engine_handle::RelayNode;
+use crate::panics::spawn_task;
 
 /// A request waits for a response slot until its `timeout_ms` ends, and at least this long.
 const SLOT_WAIT_MIN: Duration = Duration::from_secs(20);
 
-pub(super) async fn get_witness(
-    State(api): ApiState,
-    Extension(access): Extension<Access>,
-    Extension(closer): Extension<ConnectionCloser>,
-    Path(block): Path<BlockId>,
-    Query(query): Query<ReadQuery>,
-) -> Result<Response, ApiError> {
+/// Waits until the witness of `block` can be read. With `should_verify_file`, a stored body is intact.
+pub(super) async fn open_witness(
+    api: Arc<Api>,
+    access: Access,
+    closer: ConnectionCloser,
+    block: BlockId,
+    query: &ReadQuery,
+    should_verify_file: bool,
+) -> Result<(Commitment, WitnessReader), ApiError> {
     let deadline = WaitQuery { timeout_ms: query.timeout_ms }.compute_deadline();
     if access == Access::Full {
         api.read_times.record_start(block, api.relay.engine.clock.get_time());
@@ -45,7 +48,7 @@ pub(super) async fn get_witness(
         }
     })?;
     let (commitment, slot) = loop {
-        wait_for_witness(&api, access, block, &query, deadline).await?;
+        wait_for_witness(&api, access, block, query, deadline).await?;
         let slot = acquire_response_slot(&api, access, block, closer.clone(), deadline).await?;
         // The body may have been evicted while the request waited for its slot.
         let found = api.relay.engine.update_node(|node, _| {
@@ -55,18 +58,29 @@ pub(super) async fn get_witness(
                 }
             })
         });
-        // Without `stream`, a 200 promises the whole witness, so a file is checked before it is sent.
         if let Ok((commitment, is_stored)) = found
-            && (query.stream
+            && (!should_verify_file
                 || !is_stored
                 || cancel_on_eof(is_stored_body_intact(&api, access, commitment, deadline)).await?)
         {
             break (commitment, slot);
         }
     };
+    Ok((commitment, WitnessReader::new(api, access, commitment, query.stream, deadline, slot)))
+}
+
+pub(super) async fn get_witness(
+    State(api): ApiState,
+    Extension(access): Extension<Access>,
+    Extension(closer): Extension<ConnectionCloser>,
+    Path(block): Path<BlockId>,
+    Query(query): Query<ReadQuery>,
+) -> Result<Response, ApiError> {
+    // Without `stream`, a 200 promises the whole witness, so a file is checked before it is sent.
+    let (commitment, reader) =
+        open_witness(api.clone(), access, closer, block, &query, !query.stream).await?;
     let Commitment { witness_root, witness_len, .. } = commitment;
     let writer = query.ticket.and_then(|it| api.shared_buffers.start_write(it, witness_len));
-    let reader = WitnessReader::new(api, access, commitment, query.stream, deadline, slot);
     let format_headers = |content_type: &str, content_len: u64| {
         [
             (CONTENT_TYPE.as_str(), content_type.to_owned()),
@@ -222,7 +236,7 @@ pub(super) async fn post_verdict(
     })?;
     // The event must follow that of the withdrawn item, which waits for the disk, and must not depend
     // on this client's connection.
-    let sync = tokio::spawn(async move {
+    let sync = spawn_task(async move {
         let result = api.sync_records().await;
         if is_withdrawal {
             api.relay.events.push_event(RelayEvent::Gap {});

@@ -22,6 +22,7 @@ use witness_transport::{SocketPool, Source, accept_stream, get_pool_capacity};
 
 use super::access::ConnectionTokens;
 use super::half_close::SharedStream;
+use crate::panics::spawn_task;
 use crate::tokens::TokenHashes;
 
 /// Further clients wait in the listen backlog.
@@ -103,7 +104,7 @@ pub(super) async fn serve_http(
             .max_buf_size(buffer_bytes)
             .serve_connection(TokioIo::new(stream.clone()), service);
         let connection = stream.run_connection(closer.clone(), connection);
-        tokio::spawn(async move {
+        spawn_task(async move {
             let wait_for_token = presented_tokens.first_token.notified();
             tokio::select! {
                 // No request makes progress after its token is revoked.
@@ -151,7 +152,7 @@ impl Drop for DrainingBody {
                 while let Some(Ok(_)) = body.frame().await {}
                 drop(slot);
             };
-            tokio::spawn(tokio::time::timeout(DRAIN_TIMEOUT, drain));
+            spawn_task(tokio::time::timeout(DRAIN_TIMEOUT, drain));
         }
     }
 }

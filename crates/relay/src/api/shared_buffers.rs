@@ -21,6 +21,7 @@ use witness_os::shared_memory::{create_sealed_memory, send_descriptor};
 
 use super::extract::JsonBody;
 use super::{ApiError, ApiState, Cause};
+use crate::panics::spawn_task;
 
 const MIB: u64 = 1 << 20;
 
@@ -82,7 +83,7 @@ impl SharedBuffers {
         let mut by_ticket = self.by_ticket.lock();
         by_ticket.retain(|_, buffer| buffer.strong_count() > 0);
         by_ticket.insert(ticket, Arc::downgrade(&buffer));
-        tokio::spawn(async move {
+        spawn_task(async move {
             // A client sends nothing, so this returns when it closes the socket or dies.
             let _ = socket.read_u8().await;
             // The client's mapping, if it still has one, keeps its content.

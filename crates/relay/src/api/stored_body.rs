@@ -15,6 +15,7 @@ use witness_commitment::{Commitment, VerifiedChunk, verify_chunk};
 use witness_transport::warn_about_peer;
 
 use super::{Access, Api, ApiError, Cause, run_blocking};
+use crate::panics::spawn_task;
 
 /// Concurrent reads from disk. Each also hashes, so more would take the cores from live blocks.
 pub(super) const DISK_READS_MAX: usize = 2;
@@ -73,7 +74,7 @@ impl StoredReader {
         {
             index += CHUNKS_PER_READ;
             let task =
-                tokio::spawn(read_stored_batch(api.clone(), access, commitment, index, deadline));
+                spawn_task(read_stored_batch(api.clone(), access, commitment, index, deadline));
             self.pending.push_back(PendingBatch { first_index: index, task, _slot });
         }
         match batch {

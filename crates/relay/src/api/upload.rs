@@ -9,7 +9,7 @@ use axum::http::header::{CONTENT_ENCODING, CONTENT_RANGE, CONTENT_TYPE, TRANSFER
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use witness_commitment::{
     CHUNK_LEN, Hash, HashedChunk, VerifiedChunk, assemble_witness, hash_chunk,
@@ -17,6 +17,7 @@ use witness_commitment::{
 use witness_os::buffer_pool::PartialBuffer;
 
 use super::{ApiError, Cause};
+use crate::panics::spawn_blocking;
 
 /// Memory for witnesses that are not yet on disk, or are held back in a backlog: two of 60 MiB, or one of any size. More wait.
 const BUDGET_BYTES: u32 = 128 << 20;

@@ -24,6 +24,8 @@ use crate::engine_handle::RelayNode;
 const CHUNKS_PER_BATCH: u32 = 4;
 /// A batch for a shared buffer is copied at once, in 0.25 ms, so it pins no memory.
 const CHUNKS_PER_COPY: u32 = 32;
+/// A batch for the handle only counts references, in about 0.1 ms of the core's lock.
+const CHUNKS_PER_SHARE: u32 = 1024;
 
 /// A response that has overtaken the download lets chunks accumulate, instead of waking itself and
 /// its client for each one. It waits for the download's remaining time divided by this, within the
@@ -114,6 +116,18 @@ impl WitnessReader {
             reader.api.record_read_completion(reader.access, reader.block);
             Ok(Some((progress, None)))
         }))
+    }
+
+    /// Returns every chunk, without a copy. None of them holds the slot.
+    pub(super) async fn read_all_chunks(mut self) -> Result<Vec<Bytes>, ApiError> {
+        let mut chunks = Vec::with_capacity(self.commitment.get_chunk_count() as usize);
+        while self.next_index < self.commitment.get_chunk_count() {
+            self.fill_batch(CHUNKS_PER_SHARE).await?;
+            self.next_index += self.batch.len() as u32;
+            chunks.extend(self.batch.drain(..).map(|chunk| chunk.get_bytes().clone()));
+        }
+        self.api.record_read_completion(self.access, self.block);
+        Ok(chunks)
     }
 
     /// Leaves `batch` empty only after the last chunk.

@@ -6,11 +6,11 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use super::Outcome::*;
 use super::{Check, Finding, LocalRelay, Workload};
+use crate::panics::spawn_blocking;
 
 const SMALL_WRITE_LEN: usize = 4 << 10;
 const SMALL_WRITE_COUNT: usize = 5;

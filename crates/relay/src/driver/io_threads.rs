@@ -3,9 +3,12 @@
 //! A hand-over costs two wake-ups and the processor's cache. So by default the driver runs every job
 //! itself up to a rate that one core sustains easily, and threads start only when they get work.
 
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
+use std::thread;
 
 use crossbeam_channel::{Receiver, Sender, bounded};
+use witness_os::threads::spawn_thread;
 use witness_primitives::{MIB, TokenBucket};
 use witness_protocol::Timestamp;
 
@@ -29,7 +32,8 @@ pub(super) struct IoThreads {
     /// The jobs whose final completion has not been taken.
     pending_count: usize,
     jobs: (Sender<Job>, Receiver<Job>),
-    completions: (Sender<Completion>, Receiver<Completion>),
+    /// An error is the panic of a job, which the driver may be waiting for.
+    completions: (Sender<thread::Result<Completion>>, Receiver<thread::Result<Completion>>),
     wake_driver: Arc<dyn Fn() + Send + Sync>,
 }
 
@@ -44,7 +48,7 @@ impl IoThreads {
         configured_count: Option<usize>,
         wake_driver: impl Fn() + Send + Sync + 'static,
     ) -> Self {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let core_count = thread::available_parallelism().map_or(1, usize::from);
         Self {
             thread_count: 0,
             thread_count_max: configured_count.unwrap_or(compute_default_count(core_count)),
@@ -79,16 +83,21 @@ impl IoThreads {
     fn start_thread(&mut self) {
         let (jobs, completions) = (self.jobs.1.clone(), self.completions.0.clone());
         let wake_driver = self.wake_driver.clone();
-        let report = move |completion: Completion| {
-            let is_urgent = completion.is_urgent();
+        let report = move |completion: thread::Result<Completion>| {
+            let is_urgent = completion.as_ref().map_or(true, Completion::is_urgent);
             // The receiver is gone if the driver has stopped.
             if completions.send(completion).is_ok() && is_urgent {
                 wake_driver();
             }
         };
-        let builder = std::thread::Builder::new().name(format!("io-{}", self.thread_count));
-        match builder.spawn(move || jobs.iter().for_each(|job| job.run(&report))) {
-            Ok(_) => self.thread_count += 1,
+        let run_jobs = move || {
+            let run_all = || jobs.iter().for_each(|job| job.run(|it| report(Ok(it))));
+            if let Err(payload) = catch_unwind(AssertUnwindSafe(run_all)) {
+                report(Err(payload));
+            }
+        };
+        match spawn_thread(&format!("io-{}", self.thread_count), run_jobs) {
+            Ok(()) => self.thread_count += 1,
             Err(error) => {
                 tracing::warn!(%error, self.thread_count, "cannot start another I/O thread");
                 self.thread_count_max = self.thread_count;
@@ -112,6 +121,7 @@ impl IoThreads {
             (true, false) => self.completions.1.try_recv().ok()?,
             (true, true) => self.completions.1.recv().expect("self holds a sender"),
         };
+        let completion = completion.unwrap_or_else(|payload| resume_unwind(payload));
         self.pending_count -= usize::from(completion.is_final());
         Some(completion)
     }

@@ -15,6 +15,7 @@ use witness_transport::{HandshakeError, get_pool_capacity};
 
 use super::analysis::{Answer, Survey, analyze_survey};
 use crate::api::ApiHandle;
+use crate::panics::spawn_blocking;
 use crate::query::summary::{TimedSummary, create_own_summary, request_summary};
 use crate::query::{QueryError, open_query};
 use crate::state::Relay;
@@ -106,7 +107,7 @@ pub(crate) async fn create_report(
     let answers = query_members(relay, &roster, &chain_id, block_ids, own_summary).await;
     let survey = Survey { chain_id, created_at, roster, own_index, deadline_us, blocks, answers };
     let analyze = move || (analyze_survey(&survey), permit).0;
-    Ok(tokio::task::spawn_blocking(analyze).await.expect("the analysis panicked"))
+    Ok(spawn_blocking(analyze).await.expect("the analysis panicked"))
 }
 
 /// Returns when the deadline of each returned block has passed.

@@ -23,6 +23,7 @@ use witness_transport::{Endpoint, HandshakeError, Session, SocketPool, get_pool_
 
 use self::probe::PaddingLimiter;
 use crate::api::ApiHandle;
+use crate::panics::spawn_task;
 use crate::state::Relay;
 
 /// Sessions between their handshake and their admission. A further one is closed.
@@ -78,7 +79,7 @@ pub(crate) async fn serve_queries(
         };
         let (relay, api, open_sessions) = (relay.clone(), api.clone(), open_sessions.clone());
         let padding_limiter = padding_limiter.clone();
-        tokio::spawn(async move {
+        spawn_task(async move {
             let answer = serve_query(session, admission, &relay, &api, &padding_limiter);
             let answer = tokio::time::timeout(SESSION_TIMEOUT, answer);
             let result = open_sessions.run_in_slot(identity, answer).await;

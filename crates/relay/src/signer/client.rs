@@ -22,6 +22,7 @@ use witness_transport::tls::get_peer_identity;
 
 use super::protocol::{Call, Reply, Request, build_tls, read_message, write_message};
 use crate::config::RemoteSignerConfig;
+use crate::panics::spawn_task;
 use crate::storage::SignError;
 
 /// One is free for a signature while the other is being probed.
@@ -263,7 +264,7 @@ impl SignerClient {
         let known = self.addresses.lock().clone();
         let (host, addresses) = (self.config.address.address.clone(), self.addresses.clone());
         // A task of its own: a lookup that outlasts this dial still serves the next one.
-        let lookup = tokio::spawn(async move {
+        let lookup = spawn_task(async move {
             let resolved = lookup_host(host.as_str()).await;
             resolved.map(|resolved| *addresses.lock() = resolved.collect())
         });
@@ -333,7 +334,7 @@ mod tests {
             SignerClient::new(&config, &SecretKey::from_bytes([2; 32]), &"a".parse().unwrap())
                 .unwrap();
         *client.addresses.lock() = addresses.to_vec();
-        let _server = tokio::spawn(async move {
+        let _server = spawn_task(async move {
             drop(stale.accept().await);
             build_tls(&signer_key).unwrap().1.accept(signer.accept().await.unwrap().0).await
         });

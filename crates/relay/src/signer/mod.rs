@@ -18,6 +18,7 @@ use self::client::SignerClient;
 pub use self::config::SignerConfig;
 pub use self::server::run_signer;
 use crate::Config;
+use crate::panics::{spawn_blocking, spawn_task};
 use crate::storage::FLUSH_TIMEOUT;
 use crate::storage::{SignError, SigningRecords};
 
@@ -26,11 +27,11 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// Starts tasks on the current runtime that refresh each record, also outside its key's turns.
 fn start_record_refresh(records: &SigningRecords) {
     for record in records.clone().into_values() {
-        tokio::spawn(async move {
+        spawn_task(async move {
             loop {
                 tokio::time::sleep(REFRESH_INTERVAL).await;
                 let record = record.clone();
-                _ = tokio::task::spawn_blocking(move || record.refresh_state()).await;
+                _ = spawn_blocking(move || record.refresh_state()).await;
             }
         });
     }
@@ -38,8 +39,8 @@ fn start_record_refresh(records: &SigningRecords) {
 
 /// Call it at a stop: if a record was just removed, only memory has its entries.
 async fn flush_records(records: &SigningRecords) {
-    let flushes = (records.values().cloned())
-        .map(|record| tokio::task::spawn_blocking(move || record.refresh_state()));
+    let flushes =
+        (records.values().cloned()).map(|record| spawn_blocking(move || record.refresh_state()));
     if tokio::time::timeout(FLUSH_TIMEOUT, join_all(flushes)).await.is_err() {
         tracing::warn!("a signing record was not flushed within {FLUSH_TIMEOUT:?}");
     }
@@ -64,7 +65,7 @@ impl Signer {
         match self {
             Self::Local(record) => {
                 let sign = move || record.sign_commitment(commitment, finalized_height, is_repeat);
-                tokio::task::spawn_blocking(sign).await.expect("signing panicked")
+                spawn_blocking(sign).await.expect("signing panicked")
             }
             Self::Remote(client) => {
                 client.sign_commitment(commitment, finalized_height, is_repeat).await
@@ -112,7 +113,7 @@ impl Signers {
         let client = Arc::new(SignerClient::new(remote, identity_key, &config.chain_id)?);
         by_producer
             .extend(remote.producers.iter().map(|key| (*key, Signer::Remote(client.clone()))));
-        tokio::spawn(client.clone().maintain_connections());
+        spawn_task(client.clone().maintain_connections());
         Ok(Self { by_producer, records, client: Some(client) })
     }
 

@@ -19,6 +19,7 @@ use super::protocol::{Call, Reply, Request, build_tls, read_message, write_messa
 use super::{Signer, SignerConfig, flush_records, start_record_refresh};
 use crate::keys::read_identity_key_file;
 use crate::logging::flush_log;
+use crate::panics::{spawn_blocking, spawn_task};
 use crate::sockets::listen_on;
 use crate::storage::{SignError, SigningRecords};
 
@@ -54,7 +55,7 @@ async fn serve_relays(config: SignerConfig) -> Result<()> {
     }
     let identity_key = read_identity_key_file(&config.identity_key_file)?;
     let key_config = config.get_key_config();
-    let opening = tokio::task::spawn_blocking(move || {
+    let opening = spawn_blocking(move || {
         key_config.check_records()?;
         key_config.open_records()
     });
@@ -81,7 +82,7 @@ async fn serve_relays(config: SignerConfig) -> Result<()> {
             _ = interrupt.recv() => break,
         };
         let server = server.clone();
-        tokio::spawn(async move {
+        spawn_task(async move {
             let handshake = timeout(HANDSHAKE_TIMEOUT, server.admit_relay(stream));
             match server.handshakes.run_in_slot(address.ip().into(), handshake).await {
                 Some(Ok(Ok((stream, relay)))) => {

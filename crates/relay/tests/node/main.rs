@@ -1,5 +1,7 @@
 //! Tests of `witness-relay run` with real processes, sockets and files.
 
+#![expect(clippy::disallowed_methods, reason = "a test's task is no part of a relay")]
+
 mod api;
 mod black_holes;
 mod chain;
@@ -11,6 +13,7 @@ mod disk_faults;
 mod disk_reads;
 mod disk_share;
 mod durability;
+mod embedding;
 mod floods;
 mod followers;
 mod headers;

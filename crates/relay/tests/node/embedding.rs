@@ -1,0 +1,420 @@
+//! A relay inside the test's process, among relay processes.
+
+use std::fs;
+use std::net::TcpListener;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use tokio::process::Command;
+use witness_commitment::{Hash, SecretKey};
+use witness_protocol::{Action, Blake3Chunks, Engine, Event, Node, Timestamp};
+use witness_relay::types::{ChainView, PostedHeader, Verdict};
+use witness_relay::{Config, Error, Relay, Witness};
+
+use crate::support::*;
+
+const MIB: usize = 1 << 20;
+
+fn load_config(node: &TestNode) -> Config {
+    let path = node.directory.join("relay.toml");
+    fs::write(&path, toml::to_string(&node.config).unwrap()).unwrap();
+    Config::load(&path).unwrap()
+}
+
+async fn start_relay(node: &TestNode) -> Relay {
+    let relay = Relay::start(load_config(node)).await.unwrap();
+    relay.put_chain(build_view(0, None), Vec::new()).await.unwrap();
+    relay
+}
+
+/// Does not wait for readiness, which needs the embedded peer.
+async fn start_process(node: &mut TestNode) {
+    node.start().await;
+    node.client.put_schedule(&build_schedule()).await.unwrap();
+}
+
+async fn publish_block(relay: &Relay, block: &Block) -> Result<Hash, Error> {
+    let publish =
+        relay.publish_witness(0, block.get_header().into(), block.witness.clone(), TIMEOUT);
+    Ok(publish.await?.announcement.commitment.witness_root)
+}
+
+async fn assert_delivers(relay: &Relay, block: &Block) -> Witness {
+    relay.post_headers(0, vec![block.get_header().into()]).await.unwrap();
+    let witness = relay.read_witness(block.height, block.hash, TIMEOUT).await.unwrap();
+    assert!(witness.chunks.concat() == block.witness, "height {} has other bytes", block.height);
+    assert_eq!(witness.commitment.witness_root.0, *blake3::hash(&block.witness).as_bytes());
+    witness
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_embedded_relays_exchange_witnesses_through_a_process() {
+    let mut network = Network::create_line(3);
+    let (producer, validator) = (start_relay(&network[0]).await, start_relay(&network[2]).await);
+    network[1].start_ready().await;
+    let validator = Arc::new(validator);
+    for (height, witness_len) in [(1, 1), (2, 64 << 10), (3, 5 * MIB + 1)] {
+        let block = Block::generate(height, witness_len);
+        let (reader, read_block) = (validator.clone(), block.clone());
+        let read = tokio::spawn(async move { assert_delivers(&reader, &read_block).await });
+        publish_block(&producer, &block).await.unwrap();
+        network[1].assert_delivers(&block).await;
+        let witness = read.await.unwrap();
+        validator.post_verdict(witness.commitment, Verdict::Valid).await.unwrap();
+
+        let list_addresses = |it: &Witness| Vec::from_iter(it.chunks.iter().map(|it| it.as_ptr()));
+        let second_read = assert_delivers(&validator, &block).await;
+        assert_eq!(list_addresses(&witness), list_addresses(&second_read), "a read has copied");
+    }
+    validator.put_finalized(0, 2).await.unwrap();
+    let status = validator.get_status().await.unwrap();
+    assert_eq!((status.identity, status.finalized_height), (network[2].identity, Some(2)));
+    assert!(status.ready && status.counters.penalties == 0);
+    network.assert_no_blame().await;
+
+    // The stop of one relay leaves the other's memory, and a witness that was read, intact.
+    let block = Block::generate(3, 5 * MIB + 1);
+    let witness = assert_delivers(&validator, &block).await;
+    validator.shutdown().await.unwrap();
+    assert_eq!(validator.get_status().await, Err(Error::Stopped));
+    let next_block = Block::generate(4, 5 * MIB);
+    publish_block(&producer, &next_block).await.unwrap();
+    network[1].assert_delivers(&next_block).await;
+    assert!(witness.chunks.concat() == block.witness);
+}
+
+#[tokio::test]
+async fn handle_and_http_api_return_the_same_errors() {
+    let mut network = Network::create(1);
+    network[0].config.network.max_witness_mib = Some(1);
+    let relay = Relay::start(load_config(&network[0])).await.unwrap();
+    let client = &network[0].client;
+    assert!(client.check_health().await.is_err(), "the HTTP API is off by default");
+    relay.serve_http_api().await.unwrap();
+    let error = relay.serve_http_api().await.unwrap_err();
+    assert!(error.to_string().contains("api.listen_address"), "{error}");
+
+    let assert_errors = |direct: Error, http: witness_client::Error, expected_code| {
+        let witness_client::Error::Api { body, .. } = http else { panic!("{http}") };
+        assert_eq!(
+            (direct.get_code(), direct.is_retryable()),
+            (Some(expected_code), body.retryable)
+        );
+        assert_eq!(direct, Error::Api(body));
+    };
+    let assert_publish_fails = async |epoch, header: PostedHeader, block: &Block, expected_code| {
+        let direct = relay.publish_witness(epoch, header, block.witness.clone(), Duration::ZERO);
+        let client = client.with_epoch(epoch).with_producer(header.producer);
+        let http = client.publish_witness(block.height, block.hash, block.witness.clone());
+        assert_errors(direct.await.unwrap_err(), http.await.unwrap_err(), expected_code);
+    };
+    let assert_read_fails = async |block: &Block, expected_code| {
+        let direct = relay.read_witness(block.height, block.hash, Duration::ZERO).await;
+        let http = network[0].read_witness(block, Duration::ZERO).await;
+        assert_errors(direct.unwrap_err(), http.unwrap_err(), expected_code);
+    };
+
+    let block = Block::generate(5, 1000);
+    let header = PostedHeader::from(block.get_header());
+    assert_read_fails(&block, "not_ready").await;
+    relay.put_schedule(0, build_schedule()).await.unwrap();
+    publish_block(&relay, &block).await.unwrap();
+    assert_read_fails(&block, "witness_not_available").await;
+    assert_publish_fails(0, header, &block.with_other_witness(), "witness_conflict").await;
+    assert_publish_fails(1, header, &block, "unknown_epoch").await;
+    let producer = SecretKey::from_bytes([1; 32]).get_public_key();
+    assert_publish_fails(0, PostedHeader { producer, ..header }, &block, "not_scheduled").await;
+    for (witness_len, expected_code) in [(0, "empty_witness"), (MIB + 1, "witness_too_large")] {
+        let block = Block::generate(6, witness_len);
+        assert_publish_fails(0, block.get_header().into(), &block, expected_code).await;
+    }
+    let other_header = PostedHeader { witness_root: Some(Hash([7; 32])), ..header };
+    relay.post_headers(0, vec![other_header]).await.unwrap();
+    assert_read_fails(&block, "witness_conflict").await;
+
+    let (direct, http) = (relay.put_finalized(0, 20_000), client.put_finalized(20_000));
+    assert_errors(direct.await.unwrap_err(), http.await.unwrap_err(), "finality_above_schedule");
+    relay.put_chain(build_view(1, Some(5)), Vec::new()).await.unwrap();
+    assert_publish_fails(0, header, &block, "stale_epoch").await;
+    assert_publish_fails(1, header, &block, "finalized").await;
+    let (direct, http) = (relay.post_headers(0, Vec::new()), client.post_headers(&[]));
+    assert_errors(direct.await.unwrap_err(), http.await.unwrap_err(), "stale_epoch");
+}
+
+#[tokio::test]
+async fn witness_that_the_validator_keeps_blocks_no_later_read() {
+    let network = Network::create(1);
+    let (relay, block) = (start_relay(&network[0]).await, Block::generate(1, 100_000));
+    publish_block(&relay, &block).await.unwrap();
+    let mut witnesses = Vec::new();
+    // More than the reads that can be in progress.
+    for _ in 0..200 {
+        witnesses.push(assert_delivers(&relay, &block).await);
+    }
+    relay.post_verdict(witnesses[0].commitment, Verdict::Invalid).await.unwrap();
+    relay.serve_http_api().await.unwrap();
+    let producer = get_producer_key().get_public_key();
+    assert_eq!(network[0].list_offenses().await, [("invalid_witness", producer)]);
+}
+
+#[tokio::test]
+async fn damaged_file_is_fetched_again_and_never_delivered() {
+    let mut network = Network::create_line(2);
+    let (relay, block) = (start_relay(&network[1]).await, Block::generate(1, 2 * MIB));
+    network[0].start_ready().await;
+    network[0].publish_witness(&block).await.unwrap();
+    assert_delivers(&relay, &block).await;
+    relay.shutdown().await.unwrap();
+
+    let path = network[1].wait_for_body_file(&block).await;
+    let mut content = fs::read(&path).unwrap();
+    content[MIB] ^= 1;
+    fs::write(path, content).unwrap();
+    assert_delivers(&start_relay(&network[1]).await, &block).await;
+}
+
+#[tokio::test]
+async fn dropped_futures_lose_nothing() {
+    let mut network = Network::create_line(2);
+    let relay = start_relay(&network[0]).await;
+    network[1].start_ready().await;
+    publish_block(&relay, &Block::generate(1, 1)).await.unwrap();
+
+    for (height, timeout_ms) in (2..).zip([0, 1, 2, 4, 8, 16, 32]) {
+        let block = Block::generate(height, 4 * MIB);
+        _ = tokio::time::timeout(Duration::from_millis(timeout_ms), publish_block(&relay, &block))
+            .await;
+        // Exactly one of the two witnesses is signed, and it arrives without a further publish.
+        let other_block = block.with_other_witness();
+        match publish_block(&relay, &other_block).await {
+            Ok(_) => network[1].assert_delivers(&other_block).await,
+            Err(error) => {
+                assert_eq!(error.get_code(), Some("witness_conflict"));
+                network[1].assert_delivers(&block).await;
+            }
+        }
+    }
+    network.assert_no_blame().await;
+
+    // More reads than the calls that can be in progress.
+    for _ in 0..5000 {
+        let mut read = pin!(relay.read_witness(99, Hash([0; 32]), Duration::MAX));
+        assert!(read.as_mut().now_or_never().is_none());
+        tokio::time::timeout(TIMEOUT, relay.get_status()).await.unwrap().unwrap();
+    }
+
+    // The view is applied after the last of several batches of headers.
+    let headers = (100..5000).map(|height| Block::generate(height, 0).get_header().into());
+    let view = ChainView { finalized_height: Some(3), ..build_view(0, None) };
+    _ = relay.put_chain(view, headers.collect()).now_or_never();
+    wait_until("the view is applied", async || {
+        relay.get_status().await.unwrap().finalized_height == Some(3)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn start_fails_for_a_directory_or_key_in_use_and_for_an_invalid_configuration() {
+    let network = Network::create(2);
+    let relay = start_relay(&network[0]).await;
+    let (running, other) = (load_config(&network[0]), load_config(&network[1]));
+    let edit_config = |edit: &dyn Fn(&mut Config)| {
+        let mut config = other.clone();
+        edit(&mut config);
+        config
+    };
+    for (config, expected) in [
+        (edit_config(&|it| it.data_directory = running.data_directory.clone()), "in use"),
+        (edit_config(&|it| it.producer_key_files = running.producer_key_files.clone()), "in use"),
+        (edit_config(&|it| it.network = running.network.clone()), "network.listen_address"),
+        (edit_config(&|it| it.storage.memory_cache_mib = 0), "storage.memory_cache_mib is 0"),
+    ] {
+        let error = Relay::start(config).await.unwrap_err();
+        assert!(matches!(&error, Error::Failed(text) if text.contains(expected)), "{error}");
+    }
+    start_relay(&network[1]).await;
+    publish_block(&relay, &Block::generate(1, 1000)).await.unwrap();
+}
+
+/// Panics, with the core's lock held, at the first call from `thread_name` once `is_armed`.
+struct PanickingEngine {
+    node: Node<Blake3Chunks>,
+    thread_name: &'static str,
+    fault: Arc<Fault>,
+}
+
+#[derive(Default)]
+struct Fault {
+    is_armed: AtomicBool,
+    /// The call that has panicked, and those after it.
+    call_count: AtomicUsize,
+}
+
+impl PanickingEngine {
+    fn inject_panic(&self) {
+        if self.fault.call_count.load(Ordering::SeqCst) > 0
+            || (self.fault.is_armed.load(Ordering::SeqCst)
+                && std::thread::current().name() == Some(self.thread_name))
+        {
+            self.fault.call_count.fetch_add(1, Ordering::SeqCst);
+            panic!("injected panic");
+        }
+    }
+}
+
+impl Engine<Blake3Chunks> for PanickingEngine {
+    fn handle_event(&mut self, now: Timestamp, event: Event<Blake3Chunks>) {
+        self.get_node_mut().handle_event(now, event);
+    }
+
+    fn poll_action(&mut self, now: Timestamp) -> Option<Action<Blake3Chunks>> {
+        self.get_node_mut().poll_action(now)
+    }
+
+    fn poll_timeout(&self) -> Timestamp {
+        self.get_node().poll_timeout()
+    }
+
+    fn get_node(&self) -> &Node<Blake3Chunks> {
+        self.inject_panic();
+        &self.node
+    }
+
+    fn get_node_mut(&mut self) -> &mut Node<Blake3Chunks> {
+        self.inject_panic();
+        &mut self.node
+    }
+}
+
+/// Returns the names of the threads, the targets of the file descriptors, and the handled signals.
+fn describe_process() -> [Vec<String>; 3] {
+    let list_sorted = |directory: &str, read: fn(&std::path::Path) -> Option<String>| {
+        let mut items =
+            Vec::from_iter(list_files(directory.as_ref()).iter().filter_map(|it| read(it)));
+        items.sort();
+        items
+    };
+    let status = fs::read_to_string("/proc/self/status").unwrap();
+    [
+        list_sorted("/proc/self/task", |path| fs::read_to_string(path.join("comm")).ok()),
+        list_sorted("/proc/self/fd", |path| Some(format!("{:?}", fs::read_link(path).ok()?))),
+        status.lines().filter(|line| line.starts_with("SigCgt")).map(str::to_owned).collect(),
+    ]
+}
+
+/// Returns true in a process that runs only the test `name`. Otherwise runs that, and returns false.
+async fn enter_own_process(name: &str) -> bool {
+    const VARIABLE: &str = "WITNESS_TEST_OWN_PROCESS";
+    if std::env::var_os(VARIABLE).is_some() {
+        return true;
+    }
+    let mut command = Command::new(std::env::current_exe().unwrap());
+    // Resolving a backtrace can take longer than a stop waits for a thread.
+    command.args(["--exact", name, "--nocapture"]).env(VARIABLE, "1").env("RUST_BACKTRACE", "0");
+    let output = command.kill_on_drop(true).output().await.unwrap();
+    let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    assert!(output.status.success() && text.contains("1 passed"), "{text}");
+    false
+}
+
+async fn assert_released(expected: &[Vec<String>; 3], node: &TestNode) {
+    assert_eq!(describe_process()[1..], expected[1..]);
+    TcpListener::bind(node.get_peer_address().address.as_str()).unwrap();
+    // The kernel lists a thread for a moment after its join has returned.
+    wait_until("the threads have ended", async || describe_process() == *expected).await;
+}
+
+#[tokio::test]
+async fn shutdown_and_drop_release_everything() {
+    if !enter_own_process("embedding::shutdown_and_drop_release_everything").await {
+        return;
+    }
+    let read_rss_mib = || {
+        let process = procfs::process::Process::myself().unwrap();
+        process.status().unwrap().vmrss.unwrap() >> 10
+    };
+    let mut network = Network::create_line(2);
+    network[0].config.network.io_threads = Some(2);
+    start_process(&mut network[1]).await;
+    let (expected, initial_rss_mib) = (describe_process(), read_rss_mib());
+
+    for height in 1..=4 {
+        let relay = start_relay(&network[0]).await;
+        relay.serve_http_api().await.unwrap();
+        let block = Block::generate(height, 2 * MIB);
+        publish_block(&relay, &block).await.unwrap();
+        wait_until("the memory cache is allocated", async || {
+            height < 4 || read_rss_mib() > initial_rss_mib + 256
+        })
+        .await;
+        assert_delivers(&relay, &Block::generate(1, 2 * MIB)).await;
+        if height % 2 == 0 {
+            let read = relay.read_witness(99, Hash([0; 32]), Duration::MAX);
+            let (read, result) = tokio::join!(read, relay.shutdown());
+            assert_eq!((read.unwrap_err(), result), (Error::Stopped, Ok(())));
+            assert_released(&expected, &network[0]).await;
+        }
+        drop(relay);
+        assert_released(&expected, &network[0]).await;
+        // This drops a start that is in progress.
+        _ = Relay::start(load_config(&network[0])).now_or_never();
+        assert_released(&expected, &network[0]).await;
+    }
+    assert!(read_rss_mib() < initial_rss_mib + 128, "the memory cache is still mapped");
+    assert!(!tracing::dispatcher::has_been_set());
+}
+
+#[tokio::test]
+async fn panic_on_any_thread_stops_only_the_relay() {
+    if !enter_own_process("embedding::panic_on_any_thread_stops_only_the_relay").await {
+        return;
+    }
+    static HOOK_CALL_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |info| {
+        HOOK_CALL_COUNT.fetch_add(1, Ordering::SeqCst);
+        print_panic(info);
+    }));
+    let mut network = Network::create_line(2);
+    start_process(&mut network[1]).await;
+    let expected = describe_process();
+
+    let thread_names = ["api", "driver", "blocking", "records", "body-writer", "connector"];
+    for (height, thread_name) in (1..).zip(thread_names) {
+        let (fault, block) = (Arc::<Fault>::default(), Block::generate(height, MIB));
+        let engine_fault = fault.clone();
+        let wrapper = Box::new(move |node| {
+            Box::new(PanickingEngine { node, thread_name, fault: engine_fault })
+                as Box<dyn Engine<_>>
+        });
+        let relay =
+            Relay::start_with_wrapper(load_config(&network[0]), Some(wrapper)).await.unwrap();
+        relay.put_chain(build_view(0, None), Vec::new()).await.unwrap();
+        publish_block(&relay, &Block::generate(100 + height, 1)).await.unwrap();
+
+        let hook_call_count = HOOK_CALL_COUNT.load(Ordering::SeqCst);
+        let read = relay.read_witness(99, Hash([0; 32]), TIMEOUT);
+        fault.is_armed.store(true, Ordering::SeqCst);
+        let (read, _) = tokio::join!(read, publish_block(&relay, &block));
+        let error = Error::Failed(format!("the thread {thread_name:?} panicked: injected panic"));
+        assert_eq!(read.unwrap_err(), error);
+        assert_eq!(relay.wait_for_stop().await, Err(error.clone()));
+        assert_eq!(relay.get_status().await, Err(error));
+        assert_eq!(fault.call_count.load(Ordering::SeqCst), 1, "the core ran after its panic");
+        assert!(HOOK_CALL_COUNT.load(Ordering::SeqCst) > hook_call_count);
+        assert_released(&expected, &network[0]).await;
+
+        let relay = start_relay(&network[0]).await;
+        publish_block(&relay, &block).await.unwrap();
+        let conflict = publish_block(&relay, &block.with_other_witness()).await.unwrap_err();
+        assert_eq!(conflict.get_code(), Some("witness_conflict"));
+    }
+    let _relay = start_relay(&network[0]).await;
+    for height in 1..=thread_names.len() as u64 {
+        network[1].assert_delivers(&Block::generate(height, MIB)).await;
+    }
+    network.assert_no_blame().await;
+}
