@@ -23,6 +23,7 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [rounds](rounds.md) | Rounds of the event loop are long only in the middle of a download |
 | [transfer-units](transfer-units.md) | No larger chunks; paced offers, batched requests, and a backlog that fits the memory cache |
 | [hand-over](hand-over.md) | Reads through shared buffers; HTTP is near a bare socket; memory returns to the cache's size |
+| [history](history.md) | A range is a window of ordinary downloads, found through bitmaps; the roster marks archives |
 | [clients](clients.md) | The Go and Python sessions merge at once and retry by themselves; one suite for three clients |
 | [io-threads](io-threads.md) | Reads and writes are jobs that move to other threads under load; the own TLS record layer stays |
 | [busy-hosts](busy-hosts.md) | The queue at each peer and the size of requests follow the request window |

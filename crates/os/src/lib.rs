@@ -4,6 +4,7 @@
 pub mod buffer_pool;
 pub mod commit_priority;
 pub mod files;
+pub mod heap;
 pub mod shared_memory;
 mod slabs;
 pub mod threads;

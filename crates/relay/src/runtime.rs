@@ -383,6 +383,8 @@ fn open_relay(
         start_warnings,
     });
     relay.list_setting_warnings().iter().for_each(|warning| warn!("{warning}"));
+    // The load has held several copies of the commitment store.
+    witness_os::heap::release_free_pages();
     Ok((relay.clone(), Driver::new(relay, poll, commands), record_store))
 }
 

@@ -150,6 +150,11 @@ impl CommitmentStore {
         }
         self.outputs.extend((!was_ready && self.catch_up.is_ready()).then_some(Output::Ready));
         let headers = confirmed.list_ranges().flat_map(|heights| self.chain.list_headers(heights));
+        // Each report would verify a signature. A read verifies its choice, so none waits for these.
+        let headers = headers.filter(|key| {
+            !self.chain.is_finalized(key.height)
+                || self.table.get_choice(key).is_none_or(|it| it.announcement.is_verified())
+        });
         self.outputs.extend(headers.map(|key| Output::BlockChanged(key.get_block())));
     }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use witness_commitment::Announcement;
 use witness_protocol::wire::{Extensions, HoldingsRequest};
 
 use crate::harness::*;
@@ -155,4 +156,25 @@ fn archive_fetches_the_witnesses_of_final_headers_and_counts_those_that_nobody_h
     network.advance_time(25_000);
     assert_eq!(network.get_node(2).describe_history().missing_witness_count, 0);
     assert_eq!(network.hosts[2].stored_bodies.len(), blocks.len());
+}
+
+#[test]
+fn restart_verifies_few_signatures_of_final_blocks_with_headers() {
+    let (mut network, blocks) = (Network::configure_line(2), generate_blocks(2000, 1));
+    for node in 0..2 {
+        blocks.iter().for_each(|block| store_block(&mut network, node, block));
+    }
+    let mut network = network.start();
+    blocks.iter().for_each(|block| network.submit_header(1, block));
+    for node in 0..2 {
+        network.call_node(node, |core, now| core.set_finalized_height(now, 2000));
+    }
+    network.advance_time(10_000);
+    network.crash_node(1);
+    let previous_count = Announcement::get_verification_count();
+    network.start_node(1);
+    network.advance_time(1200);
+    let verified_count = Announcement::get_verification_count() - previous_count;
+    assert!(verified_count < 1000, "verified_count is {verified_count}");
+    assert!(network.is_delivered(1, &blocks[0]));
 }

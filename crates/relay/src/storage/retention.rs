@@ -80,7 +80,7 @@ impl Config {
         let warning = expected_bytes.filter(|bytes| *bytes > limit_bytes && !is_archive).map(|bytes| {
             format!(
                 "storage.retention_blocks needs about {}, and {limit_name} allows {}, so the oldest \
-                 witnesses are evicted earlier",
+                 witnesses are evicted earlier: add space, or lower storage.retention_blocks",
                 HumanBytes(bytes),
                 HumanBytes(limit_bytes)
             )
