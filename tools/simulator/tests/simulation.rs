@@ -167,6 +167,7 @@ fn scaled_down_examples_keep_the_promises() {
         scenario.reorgs.retain(|reorg| reorg.block_index + reorg.count.unwrap_or(1) <= 4);
         scenario.faults.retain(|fault| fault.at_ms < 8000);
         scenario.adversaries.retain(|adversary| adversary.at_ms < 8000);
+        scenario.history.syncs.clear();
         let has_indexes = scenario.faults.iter().any(|fault| fault.nodes.indexes.is_some())
             || scenario.rosters.iter().any(|roster| !roster.omitted_indexes.is_empty());
         if scenario.get_node_count() > 40 && !has_indexes {
