@@ -1,6 +1,6 @@
 # History: retention, archives, imports and ranges
 
-[The manual](../docs/history.md) says what they do, and [Performance](../docs/performance.md#history) has the current figures.
+[The manual](../docs/history.md) says what they do, and [Performance](../docs/performance.md) has the current figures.
 "Busy" is a virtual machine with 32 cores (Intel Xeon) and a load of 50 to 80.
 
 ## Problem
