@@ -21,6 +21,7 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [priority-key](priority-key.md) | One key orders the link, the slots and memory |
 | [starved-nodes](starved-nodes.md) | A node that lacks CPU time and lags declines pushes, and its peers offer less |
 | [rounds](rounds.md) | Rounds of the event loop are long only in the middle of a download |
+| [host-queues](host-queues.md) | A wait for a core is not charged to peers; long turns for nodes that lag; the steady state from the first block |
 | [transfer-units](transfer-units.md) | No larger chunks; paced offers, batched requests, and a backlog that fits the memory cache |
 | [hand-over](hand-over.md) | Reads through shared buffers; HTTP is near a bare socket; memory returns to the cache's size |
 | [history](history.md) | A range is a window of ordinary downloads, found through bitmaps; the roster marks archives |

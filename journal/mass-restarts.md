@@ -29,8 +29,7 @@ Fewer connections alone were not enough: that run on 5 cores did not recover.
 - **Padding for the growth of a round trip,** for paths that lengthen. Under load every round trip grows, and padding stayed at 0.14.
 - **The transfers' measure of the wait for a core.** It is not updated while a node is idle, so an old value would suppress the search for a commitment.
 - **Dropping substitutes on every node.** A roster of 18 then took 870 ms instead of 798, a sentry's test 1,477 instead of 1,361, and one block of the sweep 2,345 (simulated).
-  To repeat it, set `View::is_busy` to true. **This is open:** every simulated run, and probably every run on hosts, ends within the minute in which nodes still have the substitutes from their start, 29 connections instead of 22.
-  A network that has run for longer may be that much slower.
+  Every run then ended within the minute in which nodes still had the substitutes from their start, 29 connections instead of 22. [Later](host-queues.md), the loss was traced to small regions, and every node now drops them.
 
 ## Results
 
@@ -59,5 +58,5 @@ Every relay but the producer is killed, and started 1 s later. Seconds from the 
 
 A first start of 1,000 on the EPYC cores takes 4.4 to 5.3 s instead of 11.3.
 
-**Tests.** `tools/simulator/tests/promises/restarts.rs`, `busy_node_keeps_substitutes_only_while_neighbors_are_unreachable` in `crates/strategy/tests/swarm.rs`, and
+**Tests.** `tools/simulator/tests/promises/restarts.rs`, `keeps_substitutes_only_while_neighbors_are_unreachable` in `crates/strategy/tests/swarm.rs`, and
 `computes_hints_only_when_a_shared_allowance_is_exhausted` in `crates/transport/src/connector.rs`. The runs above need idle cores, and are not in CI.

@@ -19,6 +19,10 @@ use crate::uplink::Uplink;
 const ACKNOWLEDGEMENT_SHARE: f64 = 0.02;
 /// A frame waits for a core in both event loops, each time up to twice as long as a timer on average.
 const LOOP_DELAY_FACTOR: u64 = 4;
+/// A queue behind a pause takes as long again to drain, and the kernel's core may pause on its own.
+const PEAK_LOOP_DELAY_FACTOR: u64 = 2;
+/// The longest wait for a core loses one part in this many in each period: half in 1.3 s by default.
+const PEAK_DECAY_DIVISOR: u64 = 32;
 /// Without an inbound queue, the request window covers this multiple of `queue_us`, because
 /// requests also wait at their peers.
 const UNQUEUED_WINDOW_FACTOR: u64 = 2;
@@ -58,6 +62,8 @@ pub struct Links {
     awaits_samples: bool,
     /// How late this node's timer has recently fired, which is the wait for a core.
     loop_delay_us: u64,
+    /// The longest such wait, which decays.
+    peak_loop_delay_us: u64,
     declines_pushes: bool,
     /// The latest received frame is a full chunk.
     is_chunk_received: bool,
@@ -83,6 +89,7 @@ impl Links {
             next_adjustment_at: 0,
             awaits_samples: false,
             loop_delay_us: 0,
+            peak_loop_delay_us: 0,
             declines_pushes: false,
             is_chunk_received: false,
             is_starved: false,
@@ -160,12 +167,38 @@ impl Links {
 
     /// Returns the longest queueing delay that is no congestion. A wait for a core is none.
     fn get_queue_us_max(&self, timing: &Timing) -> u64 {
-        timing.get_period_us() / 2 + LOOP_DELAY_FACTOR * self.loop_delay_us
+        timing.get_period_us() / 2 + self.get_core_wait_us_max()
+    }
+
+    /// Returns the longest delay of a frame that this host's waits for a core explain.
+    fn get_core_wait_us_max(&self) -> u64 {
+        (LOOP_DELAY_FACTOR * self.loop_delay_us)
+            .max(PEAK_LOOP_DELAY_FACTOR * self.peak_loop_delay_us)
+    }
+
+    /// Returns true if received frames wait for this host's cores, whichever peer sends them.
+    pub fn has_host_queue(&self, timing: &Timing) -> bool {
+        self.is_starved
+            || (self.has_inbound_queue() && self.peak_loop_delay_us > timing.queue_us / 2)
+    }
+
+    /// Returns how long the latest frame of `link` has waited for this host's cores.
+    pub fn get_host_wait_us(&self, link: &Link, timing: &Timing) -> u64 {
+        match self.has_host_queue(timing) {
+            true => link.get_queue_delay_us(INBOUND).min(self.get_core_wait_us_max()),
+            false => 0,
+        }
+    }
+
+    /// Returns the idle time that a pacer makes up for, because a wait for a core may have caused it.
+    pub fn get_pause_credit_us(&self, timing: &Timing) -> u64 {
+        self.peak_loop_delay_us.min(4 * timing.queue_us)
     }
 
     pub fn charge_uplink(&mut self, now: Timestamp, len: usize, timing: &Timing) {
-        let credit_us =
+        let usual_us =
             timing.tick_us.max(timing.round_us) + (2 * self.loop_delay_us).min(4 * timing.queue_us);
+        let credit_us = usual_us.max(self.get_pause_credit_us(timing));
         let bytes_per_us = self.get_uplink_bytes_per_us();
         self.pacer.raise_rate(now, bytes_per_us);
         self.pacer.record_send(now, len, bytes_per_us, credit_us);
@@ -239,6 +272,7 @@ impl Links {
 
     pub fn record_timer_lateness(&mut self, lateness_us: u64, timing: &Timing) {
         let sample_us = lateness_us.min(timing.deadline_us / 10);
+        self.peak_loop_delay_us = self.peak_loop_delay_us.max(sample_us);
         self.loop_delay_us = (7 * self.loop_delay_us + sample_us) / 8;
     }
 
@@ -269,6 +303,7 @@ impl Links {
             return Vec::new();
         }
         (self.next_adjustment_at, self.awaits_samples) = (now + timing.get_period_us(), true);
+        self.peak_loop_delay_us -= self.peak_loop_delay_us / PEAK_DECAY_DIVISOR;
         let (queue_us_max, mut tally) = (self.get_queue_us_max(timing), Tally::default());
         // The wider window of a starved node builds a longer queue.
         let queue_us_max = queue_us_max * if self.is_starved { STARVED_WINDOW_FACTOR } else { 1 };

@@ -235,6 +235,34 @@ fn wait_for_a_core_is_no_queue() {
 }
 
 #[test]
+fn one_long_wait_for_a_core_explains_queues_until_it_has_decayed() {
+    let mut fixture = Fixture::new();
+    for lateness_us in std::iter::once(100_000).chain([0; 32]) {
+        fixture.links.record_timer_lateness(lateness_us, &fixture.timing);
+    }
+    let get_host_wait_us =
+        |it: &Fixture| it.links.get_host_wait_us(&it.links[it.peers[0]], &it.timing);
+    fixture.run_download(PEER_COUNT, CHUNK_LEN, [90, 120, 100]);
+    assert_eq!((fixture.get_downlink_mbit(), get_host_wait_us(&fixture)), (1000, 100_000));
+    fixture.run_download(PEER_COUNT, CHUNK_LEN, (0..100).map(|period| 100 + period));
+    assert_eq!((fixture.get_downlink_mbit(), get_host_wait_us(&fixture)), (93, 0));
+}
+
+#[test]
+fn pacer_makes_up_for_a_wait_for_a_core() {
+    for (lateness_us, expected_counts) in [(0, 3..6), (40_000, 72..80), (SECOND_US, 144..152)] {
+        let Fixture { now, mut links, timing, peers, .. } = Fixture::new();
+        links.record_timer_lateness(lateness_us, &timing);
+        let mut sent_count = 0;
+        while links.check_pacer(now).is_none() {
+            links.record_send(now, peers[0], CHUNK_LEN, &timing);
+            sent_count += 1;
+        }
+        assert!(expected_counts.contains(&sent_count), "{sent_count} after {lateness_us} us");
+    }
+}
+
+#[test]
 fn queue_in_the_downlink_narrows_the_window() {
     let mut fixture = Fixture::new();
     let [unqueued_load, queued_load] = [0, 25].map(|queue_ms| {

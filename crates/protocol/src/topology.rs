@@ -236,7 +236,7 @@ impl Topology {
         // An origin chooses its peers by round trips, which are measured in the meantime.
         let is_measuring = is_origin && links.iter().any(|link| link.rtt_us.is_none());
         self.next_plan_at = now + if is_measuring { SECOND_US / 20 } else { SECOND_US };
-        let view = View { links: &links, is_origin, is_busy: now < self.busy_until };
+        let view = View { links: &links, is_origin };
         let targets = self.strategy.select_targets(now, view);
         self.targets.difference(&targets).for_each(|identity| peers.remove_target(identity));
         targets

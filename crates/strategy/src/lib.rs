@@ -43,8 +43,6 @@ pub struct View<'a> {
     pub links: &'a [LinkView],
     /// This node expects to scatter witnesses soon.
     pub is_origin: bool,
-    /// This node has waited for a core within the last second.
-    pub is_busy: bool,
 }
 
 /// Something that the present connections do not achieve.

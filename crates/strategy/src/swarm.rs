@@ -21,6 +21,8 @@ use crate::{Shortfall, Strategy, View, plan_client_link};
 const OWN_REGION_DIAL_COUNT: f64 = 12.0;
 /// The nodes of each other region that each node dials.
 const OTHER_REGION_DIAL_COUNT: f64 = 2.5;
+/// The part of a small region that each node dials at most.
+const OTHER_REGION_DIAL_SHARE_MAX: f64 = 0.5;
 /// The nodes of other regions that dial one node, on average. Only a very small region reaches it.
 const OTHER_REGION_INBOUND_MAX: f64 = 128.0;
 /// The part of a recipient's uplink that pushes should take.
@@ -37,8 +39,8 @@ const NEIGHBORS_MIN: usize = 3;
 /// Neighbors that are added for failing ones. The oldest that is not required gives way.
 const EXTRA_NEIGHBORS_MAX: usize = 32;
 const EXTRA_NEIGHBOR_LIFETIME_US: u64 = 60 * SECOND_US;
-/// A node that waits for a core keeps the substitute for an unreachable neighbor only for this long
-/// after it was needed. After a mass restart, each node would otherwise have a third more connections.
+/// The substitute for an unreachable neighbor is kept only for this long after it was needed.
+/// After a mass restart, each node would otherwise have a third more connections.
 const SUBSTITUTE_LIFETIME_US: u64 = 3 * SECOND_US;
 
 /// The connections that make up for a shortfall. They outlast a change of the rosters.
@@ -174,9 +176,8 @@ impl Swarm {
         // Half of the extra neighbors remain for new attempts.
         self.required_neighbors = required.map(|it| it.0).take(EXTRA_NEIGHBORS_MAX / 2).collect();
         self.extra_neighbors.retain(|identity, &mut (renewed_at, is_substitute)| {
-            let is_brief = is_substitute && view.is_busy;
             let lifetime_us =
-                if is_brief { SUBSTITUTE_LIFETIME_US } else { EXTRA_NEIGHBOR_LIFETIME_US };
+                if is_substitute { SUBSTITUTE_LIFETIME_US } else { EXTRA_NEIGHBOR_LIFETIME_US };
             !is_failing(identity) && now < renewed_at + lifetime_us
         });
         self.renew_required_neighbors(now);
@@ -218,7 +219,9 @@ impl Swarm {
         // With very many regions, a node dials into some of them only.
         let seed_count = OTHER_REGION_DIAL_COUNT.min(20.0 / self.regions.count_regions() as f64);
         let outside_count = self.regions.get_roster().nodes.len() as f64 - size;
-        seed_count.min(size * 0.25).min(OTHER_REGION_INBOUND_MAX * size / outside_count)
+        seed_count
+            .min(size * OTHER_REGION_DIAL_SHARE_MAX)
+            .min(OTHER_REGION_INBOUND_MAX * size / outside_count)
     }
 
     fn is_own_neighbor(&self, identity: &PublicKey) -> bool {
@@ -292,7 +295,6 @@ impl Strategy for Swarm {
     fn select_targets(&mut self, now: Timestamp, view: View) -> BTreeSet<PublicKey> {
         self.replaced_peers.retain(|identity, &mut (failed_at, is_only_unreachable)| {
             let has_returned = is_only_unreachable
-                && view.is_busy
                 && now >= failed_at + SUBSTITUTE_LIFETIME_US
                 && view.links.iter().any(|link| link.identity == *identity);
             !has_returned && now < failed_at + EXTRA_NEIGHBOR_LIFETIME_US
@@ -341,10 +343,12 @@ impl Strategy for Swarm {
         let typical_chunk_us = get_chunk_us(self.get_typical_mbit());
         let own_chunk_us =
             get_chunk_us(self.regions.find_uplink_mbit(&self.regions.get_own_identity()));
-        // A sentry needs its uplink for its private peers.
-        let pushed_count = match view.links.iter().any(|link| link.role == PeerRole::Private) {
-            true => 0,
-            false => self.regions.list_candidates(own_region).len() / NODES_PER_REGIONAL_PUSH,
+        // A sentry needs its uplink for its private peers, each of which may need a whole copy.
+        let private_count = view.links.iter().filter(|link| link.role == PeerRole::Private).count();
+        let push_count = if private_count > 1 { 1 } else { push_count };
+        let pushed_count = match private_count {
+            1.. => 0,
+            0 => self.regions.list_candidates(own_region).len() / NODES_PER_REGIONAL_PUSH,
         };
         // On a slow uplink, a later push would arrive after a request to another holder.
         let regional_push_count = (pushed_count / push_count).min(REGIONAL_PUSH_COUNT_MAX)

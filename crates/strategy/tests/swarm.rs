@@ -56,18 +56,17 @@ struct Host {
     now: Timestamp,
     swarm: Swarm,
     links: Vec<LinkView>,
-    is_busy: bool,
 }
 
 impl Host {
     fn new(peers: &Peers) -> Self {
-        Self { now: 0, swarm: build_swarm(peers, 0), links: Vec::new(), is_busy: false }
+        Self { now: 0, swarm: build_swarm(peers, 0), links: Vec::new() }
     }
 
     /// Returns the identities that are connected one second later.
     fn advance_second(&mut self, is_reachable: impl Fn(&PublicKey) -> bool) -> BTreeSet<PublicKey> {
         self.now += SECOND_US;
-        let view = View { links: &self.links, is_origin: false, is_busy: self.is_busy };
+        let view = View { links: &self.links, is_origin: false };
         let (connected, failed): (BTreeSet<_>, _) =
             self.swarm.select_targets(self.now, view).into_iter().partition(is_reachable);
         for identity in failed {
@@ -216,7 +215,7 @@ fn select_origin_targets(
 ) -> BTreeSet<PublicKey> {
     let links: Vec<_> =
         swarm.list_neighbors().into_iter().map(|it| build_link(roster, it)).collect();
-    swarm.select_targets(now, View { links: &links, is_origin: true, is_busy: false })
+    swarm.select_targets(now, View { links: &links, is_origin: true })
 }
 
 #[test]
@@ -254,8 +253,8 @@ fn nodes_of_a_small_region_are_not_dialed_by_a_share_of_the_roster() {
 }
 
 #[test]
-fn busy_node_keeps_substitutes_only_while_neighbors_are_unreachable() {
-    let mut host = Host { is_busy: true, ..Host::new(&build_peers(build_roster(&[200; 2]))) };
+fn keeps_substitutes_only_while_neighbors_are_unreachable() {
+    let mut host = Host::new(&build_peers(build_roster(&[200; 2])));
     let neighbors = host.advance_second(|_| true);
     let restarting: BTreeSet<_> = neighbors.iter().copied().step_by(3).collect();
     for _ in 0..3 {

@@ -452,14 +452,12 @@ impl Availability {
         links: &Links,
         timing: &Timing,
     ) -> Vec<PeerKey> {
-        // Pacing a sentry's offers to its near neighbors delays the private nodes by up to 80 ms.
-        let is_private = |link: &Link| link.get_service_class() == crate::ServiceClass::Preferred;
-        let is_sentry = !due_peers.is_empty() && links.list_links().any(|(_, it)| is_private(it));
+        if !OfferPacer::is_needed(links, timing) {
+            return due_peers;
+        }
         let is_paced = |peer: &mut PeerKey| {
             let exchange = &self.exchanges[*peer];
             links[*peer].is_roster_neighbor()
-                && (!is_sentry || links[*peer].get_policy().is_fallback)
-                && OfferPacer::is_needed(self.chunk_count - exchange.offered_count, links, timing)
                 && !(exchange.is_offer_pending
                     || exchange.is_origin
                     || exchange.advertised_is_origin)

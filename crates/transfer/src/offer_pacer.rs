@@ -1,4 +1,4 @@
-//! Limits the rate of one witness's offers to roster neighbors, whatever their count.
+//! Limits the rate of one witness's offers to roster neighbors, while this node is short of CPU time.
 //!
 //! Each neighbor has many other sources, so it matters that some neighbor hears of a new chunk soon,
 //! and not that all do. They take turns, which also spreads their requests over time.
@@ -10,8 +10,6 @@ use witness_primitives::{PeerKey, Timestamp};
 const INTERVAL_TICKS: [u64; 2] = [1, 4];
 /// The time that a late round makes up for. So a node that waits for a core sends fewer offers.
 const CREDIT_TICKS: u64 = 3;
-/// A peer that lacks fewer chunks is near the end of its download, where no delay is made up.
-const MISSING_CHUNKS_MIN: u32 = 96;
 /// A node whose timers are this late is short of CPU time, so frames cost more time than they save.
 const LATE_TICKS: u64 = 2;
 
@@ -30,10 +28,9 @@ pub(crate) struct OfferPacer {
 }
 
 impl OfferPacer {
-    /// Returns true if the offers to a neighbor that lacks `missing_count` chunks wait for a turn.
-    pub fn is_needed(missing_count: u32, links: &Links, timing: &Timing) -> bool {
-        missing_count >= MISSING_CHUNKS_MIN
-            || links.get_loop_delay_us() > LATE_TICKS * timing.tick_us
+    /// Returns true if offers wait for their turns.
+    pub fn is_needed(links: &Links, timing: &Timing) -> bool {
+        links.get_loop_delay_us() > LATE_TICKS * timing.tick_us
     }
 
     /// Returns the peers that get their offers in the round at `now`.
@@ -86,12 +83,11 @@ mod tests {
     }
 
     #[test]
-    fn the_last_chunks_are_paced_only_while_timers_are_late() {
+    fn offers_are_paced_only_while_timers_are_late() {
         let (mut links, timing) = (Links::new(), Timing::new(1_500_000, 1000));
-        assert!(OfferPacer::is_needed(960, &links, &timing));
-        assert!(!OfferPacer::is_needed(16, &links, &timing));
+        assert!(!OfferPacer::is_needed(&links, &timing));
         links.record_timer_lateness(100_000, &timing);
-        assert!(OfferPacer::is_needed(16, &links, &timing));
+        assert!(OfferPacer::is_needed(&links, &timing));
     }
 
     #[test]

@@ -12,6 +12,12 @@ use crate::forecast::ReplyPriority;
 
 /// A peer that sends nothing for this multiple of `queue_us` may have failed.
 const SILENCE_QUEUES: f64 = 5.0;
+/// A peer lags if it has this many chunks fewer than this node: about one interval of offers.
+const LAG_CHUNK_COUNT: u32 = 24;
+/// The replies in one turn of a peer that lags, at most.
+const LONG_TURN_LEN: usize = 4;
+/// Any peer can claim to lag, so its long turns end once it was sent one chunk in this many.
+const LONG_TURN_DIVISOR: u32 = 8;
 
 #[derive(Debug, Default)]
 struct Client {
@@ -278,7 +284,8 @@ impl SendQueue {
         requests.chain(self.pushes.iter().copied())
     }
 
-    /// Queues a chunk for some peers of each push group, the farthest first. Peers take turns, and those whose offers have fallen behind are passed over.
+    /// Queues a chunk for some peers of each push group, the farthest first. Peers take turns, and those that
+    /// have fallen behind or pass nothing on are passed over.
     /// With `regional_count`, it goes only to that many near peers.
     pub fn add_pushes(
         &mut self,
@@ -300,15 +307,12 @@ impl SendQueue {
                 && link.has_forwarding_credit();
             if let Some(group) = link.get_policy().push_group.filter(|_| can_take) {
                 let silent_us = now - link.get_heard_time();
+                let client = self.clients.get(peer);
                 let is_behind = link.is_blocked()
+                    || client.is_some_and(|it| it.is_deferred)
                     || link.get_slow_start_us(OUTBOUND, 1) > 0.0
                     || silent_us > (SILENCE_QUEUES * timing.queue_us as f64) as u64;
-                candidates.push((
-                    group,
-                    is_behind,
-                    self.clients.get(peer).map_or(0, |it| it.push_count),
-                    peer,
-                ));
+                candidates.push((group, is_behind, client.map_or(0, |it| it.push_count), peer));
             }
         }
         candidates.sort_unstable();
@@ -346,6 +350,21 @@ impl SendQueue {
                 return Some((peer, index));
             }
         }
+    }
+
+    /// Returns true if `peer`, which has had a reply, gets the next one too. The last node decides
+    /// a witness's time, so a near neighbor that lags gets the rest of its batch at once.
+    fn keeps_turn(&self, peer: PeerKey, availability: &Availability, links: &Links) -> bool {
+        let (client, link) = (&self.clients[peer], &links[peer]);
+        let offered_count = availability.find_exchange(peer).map_or(0, |it| it.get_offered_count());
+        let sent_count = self.sent_counts.get(&link.get_identity()).copied().unwrap_or(0);
+        !client.requests.len().is_multiple_of(LONG_TURN_LEN)
+            && !client.is_background
+            && link.is_roster_neighbor()
+            && !link.get_policy().is_fallback
+            && client.priority.is_none()
+            && offered_count + LAG_CHUNK_COUNT < availability.get_held_count()
+            && sent_count < availability.get_chunk_count() / LONG_TURN_DIVISOR
     }
 
     /// Answers one request, of the first peer in turn for which `get_chunk` has a chunk ready. The
@@ -394,7 +413,9 @@ impl SendQueue {
         let (peer, position, chunk) = reply;
         self.clients[peer].requests.remove(position);
         let (turn_peer, is_private) = self.remove_turn(turn_position)?;
-        if !self.clients[turn_peer].requests.is_empty() {
+        if self.keeps_turn(turn_peer, availability, links) {
+            self.turns.insert(self.private_turn_count, turn_peer);
+        } else if !self.clients[turn_peer].requests.is_empty() {
             self.add_turn(turn_peer, is_private);
         }
         if peer != turn_peer {
@@ -413,3 +434,46 @@ impl SendQueue {
 
 /// How many of one peer's requests may wait for the disk at a time.
 const REQUEST_LOOKAHEAD: usize = 16;
+
+#[cfg(test)]
+mod tests {
+    use witness_commitment::CommitmentId;
+    use witness_link::{LinkPolicy, PushGroup};
+    use witness_wire::{ChunkSummary, Progress};
+
+    use super::*;
+
+    /// Returns, for each reply, whether it goes to the peer that lags. Another one is level.
+    fn list_lagging_replies(request_count: u32) -> Vec<bool> {
+        let mut keys = slotmap::SlotMap::<PeerKey, ()>::with_key();
+        let (mut links, mut queue) = (Links::new(), SendQueue::default());
+        let mut availability = Availability::new(960, 0..600);
+        let peers = [(1, 0), (2, 590)].map(|(number, offered_count)| {
+            let peer = keys.insert(());
+            links.add_link(0, peer, PublicKey([number; 32]));
+            let push_group = Some(PushGroup { index: 0, push_count: 2 });
+            links[peer].set_policy(LinkPolicy { push_group, ..LinkPolicy::default() });
+            let id = CommitmentId { height: 1, digest: [0; 24] };
+            let chunks = ChunkSummary::build_full(offered_count);
+            let progress = Progress { link: Default::default(), id, chunks, is_origin: false };
+            availability.add_offers(peer, &progress, 0, 0);
+            (0..request_count)
+                .for_each(|it| assert!(queue.add_request(peer, &links[peer], it, true)));
+            peer
+        });
+        let filter = ReplyFilter { class_max: ServiceClass::Normal, includes_background: false };
+        let pop_reply = || {
+            let (peer, _) = queue.pop_reply(0, filter, &availability, &links, Some)?;
+            queue.record_send(peer, links[peer].get_identity(), 960);
+            Some(peer == peers[0])
+        };
+        std::iter::from_fn(pop_reply).collect()
+    }
+
+    #[test]
+    fn peer_that_lags_gets_long_turns_for_a_bounded_part_of_the_witness() {
+        let replies = list_lagging_replies(400);
+        assert_eq!(replies[..150], [true, true, true, true, false].repeat(30));
+        assert_eq!(replies[150..250], [true, false].repeat(50));
+    }
+}

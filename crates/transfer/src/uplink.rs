@@ -219,7 +219,7 @@ impl Uplink {
                                 now,
                                 CHUNK_LEN,
                                 bytes_per_us,
-                                timing.queue_us,
+                                timing.queue_us.max(links.get_pause_credit_us(timing)),
                             );
                         }
                         (peer, delivery, chunk)

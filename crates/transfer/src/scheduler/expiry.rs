@@ -107,7 +107,8 @@ impl Scheduler {
     fn add_loads(&mut self, now: Timestamp, peer: PeerKey, links: &Links, timing: &Timing) {
         let (server, link) = (&self.servers[peer], &links[peer]);
         let oldest = server.list_active().next();
-        let bound_us = oldest.map_or(0.0, |request| request.get_service_bound_us(now, link));
+        let bound_us =
+            oldest.map_or(0.0, |request| request.get_service_bound_us(now, link, links, timing));
         let service_us = server.get_service_us(link, links, timing).max(bound_us);
         for class in [RequestClass::Live, RequestClass::Background] {
             let load = server.count_awaited(class) as f64 * links.get_request_load(link, timing);

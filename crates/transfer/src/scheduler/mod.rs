@@ -180,7 +180,9 @@ impl Scheduler {
             return true;
         }
         server.finished_request_sent_at = request.sent_at;
-        let elapsed_us = (now - request.sent_at).saturating_sub(link.get_rtt_us());
+        // A reject has no timestamp, so only a chunk shows its wait in this host.
+        let host_wait_us = if is_served { links.get_host_wait_us(link, timing) } else { 0 };
+        let elapsed_us = (now - request.sent_at).saturating_sub(link.get_rtt_us() + host_wait_us);
         // A refusal does not wait behind other requests.
         let (delay_us, depth) = match (ending, state) {
             // A cancel only shows that the reply would have taken longer.

@@ -153,7 +153,8 @@ impl Scheduler {
         let (link, server) = (&links[peer], &self.servers[peer]);
         let competing =
             || server.list_awaited().filter(|it| it.class == RequestClass::Live || !is_live);
-        let bound_us = competing().next().map_or(0.0, |it| it.get_service_bound_us(now, link));
+        let bound_us =
+            competing().next().map_or(0.0, |it| it.get_service_bound_us(now, link, links, timing));
         let used_count = server.count_active()
             + if link.is_allowance_strict() { server.count_abandoned() } else { 0 };
         let is_private = link.get_policy().service_class == ServiceClass::Preferred;

@@ -60,8 +60,16 @@ impl OpenRequest {
     }
 
     /// Returns the lower bound that this unanswered request gives for its peer's next sample.
-    pub fn get_service_bound_us(&self, now: Timestamp, link: &Link) -> f64 {
-        (now - self.sent_at).saturating_sub(link.get_rtt_us()) as f64 / f64::from(self.depth)
+    /// A reply that may be waiting in this host says nothing about the peer.
+    pub fn get_service_bound_us(
+        &self,
+        now: Timestamp,
+        link: &Link,
+        links: &Links,
+        timing: &Timing,
+    ) -> f64 {
+        let time = if links.has_host_queue(timing) { links.get_reply_clock() } else { now };
+        time.saturating_sub(self.sent_at + link.get_rtt_us()) as f64 / f64::from(self.depth)
     }
 }
 

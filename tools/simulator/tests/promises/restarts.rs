@@ -20,6 +20,12 @@ fn count_connections(sections: &str) -> f64 {
 const CONNECTION_COUNT_MAX: f64 = 25.0;
 
 #[test]
+fn nodes_keep_no_connections_from_the_failed_dials_of_their_start() {
+    let count = count_connections("");
+    assert!(count < CONNECTION_COUNT_MAX, "{count}");
+}
+
+#[test]
 fn nodes_that_all_lack_cpu_time_gain_no_connections_from_timeouts_or_restarts() {
     let count = count_connections(
         "hosts = [{ core_count = 1, cpu_speed = 0.03 }]
