@@ -183,6 +183,14 @@ impl Scatter {
         (self.active_at, self.advanced_at) = (now, now);
     }
 
+    pub fn count_unsent_chunks(&self) -> u32 {
+        self.unsent.len() as u32
+    }
+
+    pub fn count_usable_recipients(&self, context: &ScatterContext) -> usize {
+        self.recipients.list_usable(context).count()
+    }
+
     pub fn has_unsent_chunks(&self) -> bool {
         !self.unsent.is_empty()
     }
