@@ -44,7 +44,7 @@ fn starved_hosts_download_within_their_region() {
         loads[16..].iter().map(|load| load.exported_bytes).sum::<u64>()
     });
     // Two hosts download four witnesses each.
-    let added_share = (starved_bytes as f64 - healthy_bytes as f64) / f64::from(8 * 30 << 20);
+    let added_share = (starved_bytes as f64 - healthy_bytes as f64) / f64::from(8 * (30 << 20));
     assert!(added_share < 0.1, "added_share is {added_share}");
 }
 
