@@ -114,4 +114,4 @@ A simulated host needs 345 ms outside its pauses for a block, of which its tunne
 
 `tricklers-in-one-region` is late in about one block of ten with other seeds, before and after these rules. One chunk that only tricklers hold then reaches the honest nodes of their region from across the ocean.
 
-**Tests.** `starved_hosts_download_within_their_region` and `nodes_keep_no_connections_from_the_failed_dials_of_their_start` in the simulator, two tests of waits for a core in `crates/link/tests/rates.rs`, and the test in `send_queue.rs`.
+**Tests.** `reply_that_waited_in_a_starved_host_does_not_shorten_the_queue_at_its_peer` in the scheduler, `nodes_keep_no_connections_from_the_failed_dials_of_their_start` in the simulator, two tests of waits for a core in `crates/link/tests/rates.rs`, and the test in `send_queue.rs`.

@@ -34,20 +34,6 @@ fn starved_host_leaves_pushes_to_its_neighbors() {
     assert!(2 * loads[1].exported_bytes < mean_bytes, "{:?} against {mean_bytes}", loads[1]);
 }
 
-/// Its own queue delays the replies of near peers, which must not make distant ones look faster.
-#[test]
-fn starved_hosts_download_within_their_region() {
-    let [healthy_bytes, starved_bytes] = [0, 70].map(|percent| {
-        let steal = format!("steal_percent = {{ min = {percent}, max = {percent} }}");
-        let hosts = format!("hosts = [{{ tunnel = true }}, {{ nodes.indexes = [1, 2], {steal} }}]");
-        let (_, loads) = simulate_two_regions(30720, &hosts);
-        loads[16..].iter().map(|load| load.exported_bytes).sum::<u64>()
-    });
-    // Two hosts download four witnesses each.
-    let added_share = (starved_bytes as f64 - healthy_bytes as f64) / f64::from(8 * (30 << 20));
-    assert!(added_share < 0.1, "added_share is {added_share}");
-}
-
 /// If late timers alone made a node starved, the last block would take 4 s.
 #[test]
 fn network_of_starved_hosts_goes_on_uploading() {

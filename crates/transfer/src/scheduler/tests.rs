@@ -1,7 +1,7 @@
 use rand::SeedableRng;
 use witness_commitment::SecretKey;
 use witness_primitives::{MIB, get_visit_count};
-use witness_wire::{ChunkSummary, Progress};
+use witness_wire::{ChunkSummary, LinkReport, Progress};
 
 use super::*;
 use crate::availability::Availability;
@@ -157,5 +157,31 @@ fn a_request_does_not_expire_while_waits_for_a_core_explain_its_delay() {
         fixture.set_time(now);
         fixture.run_round(now);
         assert_eq!(fixture.scheduler.is_overdue(peer), is_overdue, "lateness_us is {lateness_us}");
+    }
+}
+
+#[test]
+fn reply_that_waited_in_a_starved_host_does_not_shorten_the_queue_at_its_peer() {
+    // The reply arrives after 100 ms. The peer has sent it at once, or only then.
+    for (reply_sent_at_us, expected_counts) in [(0, 100..129), (100_000, 1..9)] {
+        let mut fixture = Fixture::new(1);
+        let peer = fixture.peers[0];
+        let receive_report = |fixture: &mut Fixture, now, sent_at_us| {
+            let report = LinkReport { sent_at_us, delay_us: Some(0), push_limit: 0 };
+            fixture.links.record_receive(now, peer, MIB as usize, &fixture.timing);
+            fixture.links.receive_report(now, peer, &report, &fixture.timing);
+        };
+        receive_report(&mut fixture, 0, 0);
+        fixture.links.set_starved(true);
+        fixture.links.record_timer_lateness(100_000, &fixture.timing);
+        fixture.add_offer(peer, 1);
+        assert_eq!(fixture.run_round(0), [(peer, vec![0])]);
+
+        receive_report(&mut fixture, 100_000, reply_sent_at_us);
+        assert!(fixture.serve_request(100_000, peer, 0));
+        fixture.availability.add_held(0);
+        fixture.add_offer(peer, CHUNK_COUNT);
+        let request_count = fixture.run_round(100_000)[0].1.len();
+        assert!(expected_counts.contains(&request_count), "request_count is {request_count}");
     }
 }
