@@ -291,3 +291,4 @@ The [known issues](../../docs/known-issues.md) are those that are still open. Nu
 | [287](bug-287-rollback-needs-second-schedule.md) | After a rollback, publishes fail although the schedule was sent again |
 | [288](bug-288-ready-after-refusal-at-unrecorded-tip.md) | `/readyz` returns to 200 while the next height is still refused |
 | [289](bug-289-backlog-drops-writes.md) | A backlog dropped witnesses before an idle disk |
+| [290](bug-290-handshake-counts-against-reply.md) | A distant holder's handshake counted against its reply |

@@ -205,6 +205,9 @@ impl CatchUp {
                     // Heights that have had no quorum so far also wait for it.
                     Role::Known | Role::Private => peer.round_started_at = timer.clock,
                 }
+            } else if !peer.was_connected && (peer.role != Role::Unsolicited || peer.is_pending) {
+                // The handshake has taken two round trips, which do not count against the first reply.
+                peer.silent_since = Some(timer.clock);
             }
             (peer.is_connected, peer.was_connected) = (is_connected, true);
         });

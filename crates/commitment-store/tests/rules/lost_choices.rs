@@ -345,3 +345,24 @@ fn choice_survives_a_height_that_is_split_between_pages() {
     network.advance_time(1000);
     assert!(network.is_accepted(0, &block));
 }
+
+/// The handshakes of TCP and TLS take two round trips, and the request a third.
+#[test]
+fn handshake_of_a_distant_holder_does_not_count_against_its_reply() {
+    for round_trip_ms in [200, 360, 440] {
+        let mut network = Network::configure(5, &[(0, HOLDER), (0, 2), (0, 3), (0, 4)]).start();
+        network.inject_announcement(0, HOLDER, sign_block(HEIGHT));
+        network.wipe_node(0);
+        network.hosts[HOLDER].delay_ms = round_trip_ms / 2;
+        // A start connects to every node that has a store.
+        let holder_store = network.hosts[HOLDER].store.take();
+        network.start_node(0);
+        network.hosts[HOLDER].store = holder_store;
+        network.inject_announcement(2, 0, sign_short_conflict());
+        let context = format!("round trip of {round_trip_ms} ms");
+        assert_invariant(&mut network, 2 * round_trip_ms, &context);
+        network.connect_nodes(0, HOLDER);
+        assert_invariant(&mut network, 2000, &context);
+        assert!(network.is_ready(0));
+    }
+}
