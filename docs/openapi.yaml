@@ -408,13 +408,41 @@ paths:
     get:
       operationId: listPeers
       security: [{ token: [] }, { readOnlyToken: [] }]
-      summary: List connected, dialed and penalized peers
+      summary: List connected, dialed, penalized and banned peers
       responses:
         "200":
           description: The peers.
           content:
             application/json:
               schema: { type: array, items: { $ref: "#/components/schemas/Peer" } }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/peers/ban:
+    post:
+      operationId: banPeer
+      summary: Disconnect a peer, and refuse its connections and queries
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/BanRequest" } } }
+      responses:
+        "200":
+          description: The peer's new state, which is on disk. A repeated call changes nothing.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Peer" } } }
+        "400": { $ref: "#/components/responses/Error", description: "No peer or several match, it cannot be banned, or 4,096 are banned." }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/peers/unban:
+    post:
+      operationId: unbanPeer
+      summary: End the operator's ban of a peer
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/BanRequest" } } }
+      responses:
+        "200":
+          description: The peer's new state, which is on disk. A repeated call changes nothing.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Peer" } } }
+        "400": { $ref: "#/components/responses/Error", description: "No peer or several match." }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/status:
@@ -802,12 +830,21 @@ components:
         first: { $ref: "#/components/schemas/Announcement" }
         second: { $ref: "#/components/schemas/Announcement" }
 
+    BanRequest:
+      type: object
+      required: [peer]
+      properties:
+        peer: { type: string, description: "An identity, its first 8 or more digits, or the name of a roster entry." }
+
     Peer:
       type: object
       required: [identity, connected, role, penalty_count, ban_count, demoted]
       properties:
         identity: { $ref: "#/components/schemas/Hex32" }
+        name: { type: [string, "null"], description: From the newest roster that lists it. }
         connected: { type: boolean }
+        banned: { type: boolean, description: The operator has banned it. }
+        temporary_ban_ms: { $ref: "#/components/schemas/OptionalUnsigned", description: The remaining time of a ban for its offenses. }
         role: { enum: [roster, configured, private, observer, upstream] }
         penalty_count: { type: integer, description: Offenses since the relay started. }
         ban_count: { type: integer, description: Disconnections as a penalty. }

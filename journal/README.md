@@ -41,6 +41,7 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [broken-connections](broken-connections.md) | The kernel's progress decides when a connection is replaced; small segments; clones |
 | [mass-restarts](mass-restarts.md) | A start costs the same in any roster, and a node that lacks a core adds no connections |
 | [roster-distribution](roster-distribution.md) | Signed rosters and addresses; observers |
+| [bans](bans.md) | A banned peer is one that is down; finality ends a removed node's admission; a roster is edited as a draft |
 | [forgotten-tests](forgotten-tests.md) | Three test files that were not compiled, and the faults that they found |
 | [signer](signer.md) | One owner of the signing record; secp256k1 without a new layout |
 | [client-session](client-session.md) | A client keeps one view with an epoch, and names the relay process in each request |

@@ -62,6 +62,28 @@ groups:
         annotations:
           summary: "A signed witness failed execution at {{ $labels.instance }}."
 
+      - alert: WitnessInvalidChunks
+        expr: increase(witness_relay_evidence_total{kind="invalid_chunk"}[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "A peer has sent invalid chunks to {{ $labels.instance }}. Run `witness-relay evidence list`."
+
+      - alert: WitnessRelayPeerBanned
+        expr: increase(witness_relay_peer_bans_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has disconnected a peer for its offenses. Run `witness-relay evidence list`."
+
+      # A banned peer counts as one that is down. Unlike `for`, the range outlasts a restart.
+      - alert: WitnessRelayLongBan
+        expr: >-
+          witness_relay_banned_peers > 0
+          and min_over_time(witness_relay_banned_peers[1d]) > 0
+          and max_over_time(witness_relay_banned_peers[1h] offset 1d) > 0
+        labels: { severity: info }
+        annotations:
+          summary: "{{ $labels.instance }} has had bans for a day, now of {{ $value }} peers. Run `witness-relay peers`."
+
       - alert: WitnessScheduleRunningOut
         expr: witness_relay_schedule_last_height - witness_relay_tip_height < 30
         for: 30s

@@ -23,7 +23,11 @@ tests:
       - { series: 'witness_relay_pauses_total{instance="faulty"}', values: "0 0 1x3" }
       - { series: 'witness_relay_witness_timeouts_total{instance="healthy"}', values: "3x5" }
       - { series: 'witness_relay_witness_timeouts_total{instance="faulty"}', values: "0 0 1x3" }
-      - { series: 'witness_relay_evidence_total{instance="healthy", kind="invalid_chunk"}', values: "0+1x5" }
+      - { series: 'witness_relay_evidence_total{instance="healthy", kind="invalid_chunk"}', values: "3x5" }
+      - { series: 'witness_relay_evidence_total{instance="healthy", kind="malformed_frame"}', values: "0+1x5" }
+      - { series: 'witness_relay_evidence_total{instance="faulty", kind="invalid_chunk"}', values: "0 0 1x3" }
+      - { series: 'witness_relay_peer_bans_total{instance="healthy"}', values: "3 3 0x3" }
+      - { series: 'witness_relay_peer_bans_total{instance="faulty"}', values: "0 0 1x3" }
       - { series: 'witness_relay_evidence_total{instance="faulty", kind="equivocation"}', values: "0 0 1x3" }
       - { series: 'witness_relay_evidence_total{instance="faulty", kind="invalid_witness"}', values: "0 0 1x3" }
       - { series: 'witness_relay_schedule_last_height{instance="healthy"}', values: "40+30x5" }
@@ -55,9 +59,23 @@ tests:
           - { labels: '{alertname="WitnessMissing", instance="faulty"}', value: 1 }
           - { labels: '{alertname="WitnessEquivocation", instance="faulty"}', value: 1 }
           - { labels: '{alertname="WitnessInvalid", instance="faulty"}', value: 1 }
+          - { labels: '{alertname="WitnessInvalidChunks", instance="faulty"}', value: 1 }
+          - { labels: '{alertname="WitnessRelayPeerBanned", instance="faulty"}', value: 1 }
           - { labels: '{alertname="WitnessScheduleRunningOut", instance="faulty"}', value: 1 }
           - { labels: '{alertname="WitnessRelayFewPeers", instance="faulty"}', value: 1 }
           - { labels: '{alertname="WitnessRelayDiskLow", instance="faulty"}', value: 1 }
           - { labels: '{alertname="WitnessRelayLogDropped", instance="faulty"}', value: 1 }
           - { labels: '{alertname="WitnessRelayPublishUnreached", instance="faulty"}', value: 1 }
           - { labels: '{alertname="WitnessRelayStorageErrors", instance="faulty"}', value: 1 }
+
+  - interval: 1h
+    input_series:
+      - { series: 'witness_relay_banned_peers{instance="unbanned"}', values: "1x24 0 0" }
+      - { series: 'witness_relay_banned_peers{instance="banned-again"}', values: "1x10 0 1x14" }
+      - { series: 'witness_relay_banned_peers{instance="new"}', values: "_x20 1x6" }
+      - { series: 'witness_relay_banned_peers{instance="restarted"}', values: "1x10 stale 2x14" }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 26h
+        exp_samples:
+          - { labels: '{alertname="WitnessRelayLongBan", instance="restarted"}', value: 1 }

@@ -229,6 +229,9 @@ def test_server_follows_the_document(network: Network) -> None:
     assert api.call(observer, "listTimelines", 200)[0]["sources"]
     assert api.call(observer, "createNetworkReport", 200, block_count=1)["blocks"]
     assert api.call(observer, "listPeers", 200)
+    for operation_id, is_banned in (("banPeer", True), ("unbanPeer", False)):
+        assert api.call(observer, operation_id, 200, {"peer": "ab" * 32})["banned"] == is_banned
+        api.call(observer, operation_id, 400, {"peer": "unknown"})
     api.call(observer, "putFinalized", 200, {"height": 1})
     view = {**api.call(observer, "getChain", 200), "epoch": 1, "finalized_height": 0}
     headers = [build_header(1, first.producer)]

@@ -7,6 +7,7 @@
 mod chain;
 mod chain_view;
 mod evidence;
+mod label;
 pub mod limits;
 pub mod report;
 mod roster;
@@ -16,6 +17,7 @@ mod states;
 pub use chain::*;
 pub use chain_view::*;
 pub use evidence::*;
+pub use label::*;
 pub use report::*;
 pub use roster::*;
 pub use schedule::*;

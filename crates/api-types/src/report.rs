@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use witness_commitment::{Hash, PublicKey};
 
-use crate::{PeerRole, Timestamp, WaitingFor};
+use crate::{PeerLabel, PeerRole, Timestamp, WaitingFor};
 
 /// Totals since the node started. Chunk byte counts cover witness bytes only.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,7 +67,14 @@ pub struct HistoryReport {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerInfo {
     pub identity: PublicKey,
+    /// From the newest roster that lists it.
+    pub name: Option<String>,
     pub connected: bool,
+    /// The operator has banned it.
+    #[serde(default)]
+    pub banned: bool,
+    /// The remaining time of a ban for its offenses.
+    pub temporary_ban_ms: Option<u64>,
     pub role: PeerRole,
     /// Offenses since this node started.
     pub penalty_count: u64,
@@ -91,6 +98,12 @@ pub struct PeerInfo {
     pub dial_error: Option<String>,
     /// The remote end of the connection. The driver sets it too.
     pub address: Option<std::net::SocketAddr>,
+}
+
+impl PeerInfo {
+    pub fn get_label(&self) -> PeerLabel {
+        PeerLabel { identity: self.identity, name: self.name.clone() }
+    }
 }
 
 /// When each step of one block happened at this node, on the driver's clock.

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use witness_commitment::{DocumentSignature, Hash, PublicKey};
 
 use crate::limits::*;
+use crate::{PeerLabel, is_layout_control};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -154,15 +155,14 @@ pub fn is_valid_address(address: &str) -> bool {
     normalize_address(address).is_some()
 }
 
-/// Also refuses Unicode's line separators and directional controls, which change the layout of the
-/// text that follows `name`.
+impl RosterNode {
+    pub fn get_label(&self) -> PeerLabel {
+        PeerLabel { identity: self.identity, name: self.name.clone() }
+    }
+}
+
 fn is_valid_name(name: &str) -> bool {
-    let is_control = |character: char| {
-        character.is_control()
-            || matches!(character, '\u{61c}' | '\u{200e}' | '\u{200f}')
-            || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
-    };
-    (1..=NAME_LEN_MAX).contains(&name.len()) && !name.contains(is_control)
+    (1..=NAME_LEN_MAX).contains(&name.len()) && !name.contains(is_layout_control)
 }
 
 impl Roster {

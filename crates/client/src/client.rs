@@ -319,6 +319,17 @@ impl Client {
         self.get_json("/v1/peers").await
     }
 
+    /// Disconnects and refuses a peer until [`Self::unban_peer`]. `peer` is as in [`BanRequest`].
+    pub async fn ban_peer(&self, peer: &str) -> Result<PeerInfo> {
+        let body = BanRequest { peer: peer.to_owned() };
+        read_json(self.send_body(Method::POST, "/v1/peers/ban", &body).await?).await
+    }
+
+    pub async fn unban_peer(&self, peer: &str) -> Result<PeerInfo> {
+        let body = BanRequest { peer: peer.to_owned() };
+        read_json(self.send_body(Method::POST, "/v1/peers/unban", &body).await?).await
+    }
+
     pub async fn get_status(&self) -> Result<Status> {
         self.get_json("/v1/status").await
     }

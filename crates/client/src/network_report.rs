@@ -116,10 +116,8 @@ pub struct MemberReport {
 impl MemberReport {
     /// Returns the start of the identity, after the name if the roster has one.
     pub fn format_label(&self) -> String {
-        match &self.name {
-            Some(name) => format!("{name} ({:.8})", self.identity),
-            None => format!("{:.16}", self.identity),
-        }
+        let label = crate::types::PeerLabel { identity: self.identity, name: self.name.clone() };
+        format!("{label:#}")
     }
 
     /// Returns the member's claim for the block at `block_index` of [`NetworkReport::blocks`].

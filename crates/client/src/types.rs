@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 pub use witness_api_types::{
     Activity, ChainView, Counters, Evidence, Flow, Header, HistoryReport, HostUsage, Offense,
-    PeerInfo, PostedHeader, Roster, RosterNode, ScheduleUpdate, Timeline, Timestamp, Turn, Verdict,
-    VersionedTurn, WaitingFor, Waits, WitnessState,
+    PeerInfo, PeerLabel, PostedHeader, Roster, RosterNode, ScheduleUpdate, Timeline, Timestamp,
+    Turn, Verdict, VersionedTurn, WaitingFor, Waits, WitnessState, is_layout_control,
 };
 pub use witness_commitment::{Announcement, ChainId, Commitment, Hash, PublicKey, Signature};
 
@@ -22,6 +22,14 @@ pub const PROGRESS_CONTENT_TYPE: &str = "application/x-witness-progress";
 pub const BUFFER_TICKET_HEADER: &str = "buffer-ticket";
 /// The response header with the length of a witness that goes to a shared buffer.
 pub const WITNESS_LENGTH_HEADER: &str = "witness-length";
+
+/// The body of `POST /v1/peers/ban` and `POST /v1/peers/unban`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BanRequest {
+    /// An identity, its first 8 or more digits, or the `name` of a roster entry.
+    pub peer: String,
+}
 
 /// The body of every error response.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -71,7 +71,7 @@ impl Admission {
             PeerRole::Configured
         } else if self.upstream.contains_key(identity) {
             PeerRole::Upstream
-        } else if rosters.find_node(identity).is_some() {
+        } else if rosters.is_admitted(identity) {
             PeerRole::Roster
         } else {
             PeerRole::Observer

@@ -1,11 +1,12 @@
 //! The configuration, outputs and reports of [`Peers`](crate::Peers).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use witness_commitment::PublicKey;
 use witness_primitives::{ConnectionId, PeerKey, Timestamp};
 
-use crate::{PeerRole, Roster, StoredRosters};
+use crate::{BANS_MAX, PeerRole, Roster, StoredRosters};
 
 /// A peer that is always connected and admitted.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,6 +30,8 @@ pub struct PeersConfig {
     pub reserved_observers: Vec<PublicKey>,
     /// Always connected, and no members of this node's network.
     pub upstream_peers: Vec<PeerAddress>,
+    /// The stored result of [`Peers::get_bans`](crate::Peers::get_bans).
+    pub bans: BTreeSet<PublicKey>,
     /// The limit on `witness_len` where the roster sets none.
     pub max_witness_bytes: u64,
     /// Seeds the choice of connections to evict. It must be unpredictable in production.
@@ -87,6 +90,16 @@ pub enum CloseReason {
     SurplusBacklog,
     #[error("the peer exceeded its budget of invalid bytes")]
     Banned,
+    #[error("the operator has banned the identity")]
+    BannedByOperator,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BanError {
+    #[error("that is this relay's own identity")]
+    OwnIdentity,
+    #[error("{BANS_MAX} identities are already banned: unban one first")]
+    TooManyBans,
 }
 
 /// Totals since the node started, of one identity or of all.
@@ -103,7 +116,7 @@ pub struct PeerCounters {
     pub chunk_bytes_sent: u64,
 }
 
-/// One identity that is connected, is a target or is configured, or has been connected.
+/// One identity that is connected, is a target, is configured or banned, or has been connected.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PeerSummary {
     pub identity: PublicKey,
@@ -113,4 +126,6 @@ pub struct PeerSummary {
     /// The address at which this node would dial it.
     pub address: Option<String>,
     pub counters: PeerCounters,
+    /// The remaining time of a ban for offenses, or 0.
+    pub temporary_ban_us: u64,
 }

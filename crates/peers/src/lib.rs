@@ -3,8 +3,9 @@
 //! [`Peers`] is the entry point. It does no I/O, and knows neither a topology nor the speed of a
 //! peer. The rules:
 //!
-//! - An identity is admitted if it is configured, or listed in the previous, the active or a
-//!   pending roster. It has at most one connection, so no group of peers can take another's slot.
+//! - An identity is admitted if it is configured, or listed in the active or a pending roster, or in
+//!   the previous one until the active one's height is final. The operator can ban any identity.
+//! - It has at most one connection, so no group of peers can take another's slot.
 //! - Budgets belong to the identity and survive reconnects.
 //! - Useless traffic, which an honest peer can cause, pauses reads. Wasted traffic, which this
 //!   node's own credit allowed, only withholds new credit. Neither disconnects.
@@ -26,9 +27,11 @@ mod peers;
 mod rosters;
 mod stored_addresses;
 
-pub use interface::{CloseReason, Output, PeerAddress, PeerCounters, PeerSummary, PeersConfig};
+pub use interface::{
+    BanError, CloseReason, Output, PeerAddress, PeerCounters, PeerSummary, PeersConfig,
+};
 pub use limits::{
-    ADDRESS_LEN_MAX, CONTROL_BURST_BYTES, CONTROL_BYTES_PER_S, DEADLINE_MS_RANGE,
+    ADDRESS_LEN_MAX, BANS_MAX, CONTROL_BURST_BYTES, CONTROL_BYTES_PER_S, DEADLINE_MS_RANGE,
     DEFAULT_DEADLINE_MS, DEFAULT_MAX_WITNESS_BYTES, INBOUND_CONNECTIONS_MAX, PENDING_ROSTERS_MAX,
     ROSTER_NODES_MAX, ROSTER_SIGNATURES_MAX, UPLINK_MBIT_MAX, WITNESS_MIB_MAX,
 };

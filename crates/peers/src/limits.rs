@@ -24,6 +24,9 @@ pub const OBSERVER_REDIAL_US_MAX: u64 = 5 * SECOND_US;
 /// Disconnected observers whose budgets are remembered. Beyond it, the oldest is forgotten.
 pub const FORMER_OBSERVERS_MAX: usize = 4096;
 
+/// Identities that the operator has banned. A further ban is refused.
+pub const BANS_MAX: usize = 4096;
+
 /// Control frames: 100 a second of 200 bytes, with their TLS records. The excess is useless.
 pub const CONTROL_BURST_BYTES: u64 = 512 * KIB;
 pub const CONTROL_BYTES_PER_S: u64 = 24 * KIB;

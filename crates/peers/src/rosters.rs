@@ -188,7 +188,7 @@ impl StoredRosters {
     }
 }
 
-/// The admitted rosters. [`Peers`](crate::Peers) owns and updates them.
+/// The stored rosters. [`Peers`](crate::Peers) owns and updates them.
 #[derive(Debug)]
 pub struct Rosters {
     stored: StoredRosters,
@@ -196,6 +196,7 @@ pub struct Rosters {
     /// The start of the current period, and its lowest witness height.
     height_window: Option<(Timestamp, u64)>,
     height_reported_at: Option<Timestamp>,
+    finalized_height: Option<u64>,
     /// What a private node's peers report. Unless it is empty, it replaces the rosters' limits.
     reported_limits: WitnessLimitMap,
     /// What chosen peers report, by the first height of each of `list_uncertain_heights`.
@@ -209,6 +210,7 @@ impl Rosters {
             default_max_witness_bytes,
             height_window: None,
             height_reported_at: None,
+            finalized_height: None,
             reported_limits: WitnessLimitMap::new(),
             inferred_limits: WitnessLimitMap::new(),
         }
@@ -327,6 +329,25 @@ impl Rosters {
         self.stored.advance_height(next_height)
     }
 
+    /// Returns true if that changes which rosters admit their nodes.
+    pub(crate) fn set_finalized_height(&mut self, height: Option<u64>) -> bool {
+        let previous_count = self.list_admitting().len();
+        self.finalized_height = height;
+        self.list_admitting().len() != previous_count
+    }
+
+    /// Lists the rosters from the one that applies at the finalized height. An earlier one stays
+    /// stored, because a rollback makes it apply again.
+    fn list_admitting(&self) -> &[Arc<Roster>] {
+        let index = self.finalized_height.and_then(|height| self.stored.find_effective(height));
+        &self.stored.rosters[index.unwrap_or(0)..]
+    }
+
+    /// Returns true if a roster lists `identity`, and no removal of it is final.
+    pub fn is_admitted(&self, identity: &PublicKey) -> bool {
+        self.list_admitting().iter().any(|roster| roster.find_node(identity).is_some())
+    }
+
     /// See [`StoredRosters::lower_height`].
     pub(crate) fn lower_height(&mut self, now: Timestamp, height: u64) -> bool {
         // Witnesses of the abandoned branch must not yield an estimate.
@@ -388,7 +409,7 @@ impl Rosters {
             && self.stored.rosters.iter().any(|roster| roster.version == version)
     }
 
-    /// Iterates over the admitted rosters by ascending version.
+    /// Iterates over the stored rosters by ascending version.
     pub fn iter_rosters(&self) -> impl DoubleEndedIterator<Item = &Arc<Roster>> {
         self.stored.rosters.iter()
     }

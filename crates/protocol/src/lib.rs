@@ -32,6 +32,7 @@ pub use interface::*;
 pub use node::{FollowerReport, Node, PREFETCH_BLOCKS_MAX};
 pub use record::{Record, StoredState};
 pub use timelines::RecentBlock;
+pub use witness_api_types::PeerLabel;
 pub use witness_api_types::report::*;
 pub use witness_commitment_store::{
     BlockId, ChainError, ChainView, CommitmentKey, Equivocation, Evidence, Header, Offense, Pin,
@@ -40,7 +41,7 @@ pub use witness_commitment_store::{
     VersionedTurn, WaitingFor, WitnessState,
 };
 pub use witness_peers::{
-    CloseReason, PeerAddress, PeerRole, Roster, RosterError, RosterNode, StoredRosters,
+    BanError, CloseReason, PeerAddress, PeerRole, Roster, RosterError, RosterNode, StoredRosters,
     is_valid_address,
 };
 pub use witness_primitives::{ConnectionId, SocketSample, Timestamp};

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use witness_commitment::{Commitment, CommitmentId};
+use witness_commitment::{Commitment, CommitmentId, PublicKey};
 use witness_commitment_store::Restored;
 
 use crate::{StoreRecord, StoredRosters};
@@ -14,6 +14,8 @@ use crate::{StoreRecord, StoredRosters};
 #[expect(clippy::large_enum_variant, reason = "nearly every record is the large variant")]
 pub enum Record {
     Rosters(StoredRosters),
+    /// All identities that the operator has banned.
+    Bans(BTreeSet<PublicKey>),
     /// This node has accepted a publish of the commitment. The host writes it, and removes it with
     /// the commitment.
     Published(Commitment),
@@ -43,6 +45,7 @@ impl Record {
 pub struct StoredState {
     pub store: Restored,
     pub rosters: StoredRosters,
+    pub bans: BTreeSet<PublicKey>,
     /// The commitments with a [`Record::Published`]. Only the host reads this field.
     pub published_ids: BTreeSet<CommitmentId>,
     /// The same for [`Record::EarlierEpoch`], with `was_final`.
@@ -55,6 +58,7 @@ impl StoredState {
     pub fn apply_record(&mut self, record: Record) {
         match record {
             Record::Rosters(rosters) => self.rosters = rosters,
+            Record::Bans(bans) => self.bans = bans,
             Record::Published(commitment) => _ = self.published_ids.insert(commitment.compute_id()),
             Record::EarlierEpoch { commitment, was_final } => {
                 self.earlier_ids.insert(commitment.compute_id(), was_final);

@@ -98,6 +98,8 @@ impl Topology {
                 None => Box::new(Mesh),
             };
         }
+        // A rollback can admit a target again that `peers` has removed.
+        self.targets.retain(|identity| peers.is_target(identity));
         self.next_plan_at = now;
         let deadline_ms = rosters
             .get_active()

@@ -42,6 +42,10 @@ impl ConnectorHost for RelayConnectorHost {
         self.engine.submit_event(Event::DialFailed { identity });
     }
 
+    fn format_peer(&self, identity: PublicKey) -> String {
+        self.engine.get_label(identity).to_string()
+    }
+
     fn add_query_session(&self, session: Session) {
         // A full queue closes the session.
         let _ = self.query_sessions.try_send(session);

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
 use parking_lot::Mutex;
+use witness_commitment::PublicKey;
 use witness_os::threads::{ThreadGroup, watch_call};
-use witness_protocol::{Blake3Chunks, Engine, Event, Node, Timestamp};
+use witness_protocol::{Blake3Chunks, Engine, Event, Node, PeerLabel, Timestamp};
 
 /// A socket's token is its connection ID.
 const WAKER_TOKEN: mio::Token = mio::Token(usize::MAX);
@@ -93,6 +94,10 @@ impl EngineHandle {
 
     pub(crate) fn query_node<T>(&self, query: impl FnOnce(&RelayNode) -> T) -> T {
         self.lock_engine(|engine| query(engine.get_node()))
+    }
+
+    pub(crate) fn get_label(&self, identity: PublicKey) -> PeerLabel {
+        self.query_node(|node| node.get_label(identity))
     }
 
     pub(crate) fn update_node<T>(&self, update: impl FnOnce(&mut RelayNode, Timestamp) -> T) -> T {

@@ -26,6 +26,7 @@ pub mod logging;
 pub mod metrics;
 pub mod network_report;
 mod panics;
+pub mod peer_selector;
 pub mod query;
 mod reload;
 mod runtime;

@@ -52,6 +52,8 @@ pub struct Snapshot {
     pub disk_available_bytes: Option<u64>,
     /// The length of the status's `warnings`.
     pub warning_count: usize,
+    /// The identities that the operator has banned.
+    pub ban_count: usize,
 }
 
 impl Default for Metrics {
@@ -181,6 +183,7 @@ impl Snapshot {
             ("ready", "1 while /readyz succeeds.", Some(self.is_ready.into())),
             ("warnings", "Warnings in the status.", Some(self.warning_count as u64)),
             ("connected_peers", "Connected peers other than observers.", Some(status.connected_peer_count as u64)),
+            ("banned_peers", "Identities that the operator has banned.", Some(self.ban_count as u64)),
             ("commitments", "Commitments on record.", Some(status.commitment_count as u64)),
             ("header_height", "Height of the latest new header.", status.header_height),
             ("tip_height", "Height of the chain, from headers or, after 10 s without one, from the latest live witness.", status.tip_height),

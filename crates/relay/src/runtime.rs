@@ -373,6 +373,7 @@ fn open_relay(
         ),
         waiters: Waiters::default(),
         events: EventLog::default(),
+        ban_changes: Default::default(),
         host_samples: Arc::default(),
         engine,
         driver,

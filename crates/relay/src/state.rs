@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use witness_body_store::BodyQueue;
+use witness_commitment::PublicKey;
 use witness_transport::Connector;
 
 use crate::config::NetworkConfig;
@@ -27,6 +28,8 @@ pub(crate) struct Relay {
     pub(crate) signers: Signers,
     pub(crate) waiters: Waiters,
     pub(crate) events: EventLog,
+    /// Changes after each ban and unban.
+    pub(crate) ban_changes: tokio::sync::watch::Sender<()>,
     pub(crate) metrics: Metrics,
     pub(crate) network_config: NetworkConfig,
     pub(crate) host_samples: Arc<HostSamples>,
@@ -35,6 +38,25 @@ pub(crate) struct Relay {
 }
 
 impl Relay {
+    /// Runs `session`, unless `identity` is banned before or during it.
+    pub(crate) async fn run_until_banned<T>(
+        &self,
+        identity: &PublicKey,
+        session: impl Future<Output = T>,
+    ) -> Option<T> {
+        let mut changes = self.ban_changes.subscribe();
+        let wait_for_ban = async {
+            while !self.engine.query_node(|node| node.get_bans().contains(identity)) {
+                changes.changed().await.expect("self owns the sender");
+            }
+        };
+        tokio::select! {
+            biased;
+            () = wait_for_ban => None,
+            result = session => Some(result),
+        }
+    }
+
     /// Returns the warnings about the configuration that depend on the latest roster.
     pub(crate) fn list_setting_warnings(&self) -> Vec<String> {
         let (identity, has_producer_key, roster) = self.engine.query_node(|node| {

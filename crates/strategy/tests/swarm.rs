@@ -41,6 +41,7 @@ fn build_peers(roster: Roster) -> Peers {
         observer_slot_count: 0,
         reserved_observers: Vec::new(),
         upstream_peers: Vec::new(),
+        bans: Default::default(),
         max_witness_bytes: DEFAULT_MAX_WITNESS_BYTES,
         seed: SEED,
     };

@@ -55,6 +55,11 @@ pub trait ConnectorHost: Send + Sync + 'static {
 
     fn report_failed_dial(&self, identity: PublicKey);
 
+    /// Returns the text by which the log names `identity`.
+    fn format_peer(&self, identity: PublicKey) -> String {
+        identity.to_string()
+    }
+
     /// Takes an inbound query session of any identity. By default, it is closed.
     fn add_query_session(&self, _session: Session) {}
 }
@@ -131,7 +136,7 @@ impl<Host: ConnectorHost> Connector<Host> {
                 .await;
             connector.dial_results.record_dial(identity, &address, session.as_ref().err());
             if let Err(error) = connector.hand_over_session(session, true).await {
-                log_handshake_error(&address, &error);
+                connector.log_handshake_error(Some(identity), &address, &error);
                 connector.host.report_failed_dial(identity);
             }
         }));
@@ -205,7 +210,11 @@ impl<Host: ConnectorHost> Connector<Host> {
             && let Err(error) = self.hand_over_session(session, false).await
         {
             // Without the ephemeral port, the log recognizes a repeat.
-            log_handshake_error(&address.ip().to_string(), &error);
+            let identity = match error {
+                HandshakeError::Mismatch { identity, .. } => Some(identity),
+                _ => None,
+            };
+            self.log_handshake_error(identity, &address.ip().to_string(), &error);
         }
     }
 
@@ -220,10 +229,23 @@ impl<Host: ConnectorHost> Connector<Host> {
             return Ok(());
         }
         let identity = session.identity;
-        debug!(%identity, address = %session.address, rtt = ?session.rtt, is_outbound, "connected");
+        debug!(peer = self.host.format_peer(identity), address = %session.address, rtt = ?session.rtt, is_outbound, "connected");
         let connection = Box::new(Connection::from_session(session)?);
         self.host.add_connection(connection, identity, is_outbound).await;
         Ok(())
+    }
+
+    /// A peer that is down is routine. A configuration error needs an operator.
+    fn log_handshake_error(&self, peer: Option<PublicKey>, address: &str, error: &HandshakeError) {
+        let format_remote = || match peer {
+            Some(identity) => format!("{} at {address}", self.host.format_peer(identity)),
+            None => address.to_owned(),
+        };
+        if error.is_configuration_error() {
+            warn_about_peer(format_args!("no connection with {}: {error}", format_remote()));
+        } else {
+            debug!(peer = format_remote(), %error, "no connection");
+        }
     }
 }
 
@@ -234,15 +256,6 @@ async fn peek_hint(stream: &TcpStream) -> io::Result<Option<DialHint>> {
         // A health check that only connects uses no allowance.
         0 => Err(io::ErrorKind::UnexpectedEof.into()),
         len => Ok(DialHint::parse_client_hello(&bytes[..len])),
-    }
-}
-
-/// A peer that is down is routine. A configuration error needs an operator.
-fn log_handshake_error(address: &str, error: &HandshakeError) {
-    if error.is_configuration_error() {
-        warn_about_peer(format_args!("no connection with {address}: {error}"));
-    } else {
-        debug!(address, %error, "no connection");
     }
 }
 

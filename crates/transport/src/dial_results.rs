@@ -64,8 +64,8 @@ impl DialResults {
         let age = now.saturating_duration_since(*ended_at);
         let advice = match *refusal_count > 1 && age < REFUSAL_LIFETIME {
             true => {
-                "; if this persists, the peer does not admit this node's identity, or is \
-                     connected to another process that shares identity_key_file"
+                "; if this persists, the peer does not admit this node's identity, has banned it, \
+                     or is connected to another process that shares identity_key_file"
             }
             false => "",
         };

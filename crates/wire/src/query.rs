@@ -9,7 +9,7 @@ use crate::{BlockId, DecodeError};
 /// The listener's only frame, in place of its `Hello`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum QueryRefusal {
-    #[error("its roster, peers and private_peers do not list this identity")]
+    #[error("its roster, peers and private_peers do not list this identity, or it has banned it")]
     NotAdmitted = 0,
     /// Also stands for the reasons of later releases.
     #[error("this identity has exceeded its rate limit for queries")]

@@ -138,10 +138,6 @@ impl Peers {
         self.get_account(peer).is_some_and(|account| account.is_in_good_standing(now))
     }
 
-    pub(super) fn is_banned(&self, now: Timestamp, identity: &PublicKey) -> bool {
-        self.accounts.find_account(identity).is_some_and(|account| now < account.get_ban_end())
-    }
-
     fn get_account(&self, peer: PeerKey) -> Option<&Account> {
         self.accounts.get_account(self.connections.get_endpoint(peer)?.account)
     }

@@ -55,11 +55,14 @@ impl Peers {
         if *identity == self.identity {
             return Err(CloseReason::OwnIdentity);
         }
+        if self.bans.contains(identity) {
+            return Err(CloseReason::BannedByOperator);
+        }
         if role == PeerRole::Observer && (is_outbound || !self.admission.admits_observer(identity))
         {
             return Err(CloseReason::NotAdmitted);
         }
-        if self.is_banned(now, identity) {
+        if now < self.get_temporary_ban_end(identity) {
             return Err(CloseReason::Banned);
         }
         let resumed_us = self.advance_clock(now);

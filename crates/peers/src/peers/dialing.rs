@@ -86,7 +86,13 @@ impl Peers {
     }
 
     pub(super) fn dial_target(&mut self, now: Timestamp, identity: PublicKey) {
-        if !self.is_banned(now, &identity) && self.dialer.try_start_dial(now, identity) {
+        if now < self.get_temporary_ban_end(&identity) || !self.dialer.try_start_dial(now, identity)
+        {
+            return;
+        }
+        if self.bans.contains(&identity) {
+            self.handle_dial_failure(now, identity);
+        } else {
             let address = self.find_address(&identity).expect("every target has an address");
             let uses_small_segments = self.dialer.needs_small_segments(&identity);
             self.outputs.push_back(Output::Dial {

@@ -1,5 +1,6 @@
 //! Joins the rosters, the connections, the accounts and the dialer.
 
+mod bans;
 mod budgets;
 mod connections;
 mod dialing;
@@ -37,6 +38,7 @@ pub struct Peers {
     connections: Connections,
     accounts: Accounts,
     dialer: Dialer,
+    bans: BTreeSet<PublicKey>,
     /// The addresses that roster nodes have announced in place of their entries' addresses.
     announced_addresses: BTreeMap<PublicKey, String>,
     outputs: VecDeque<Output>,
@@ -56,6 +58,7 @@ impl Peers {
             connections: Connections::default(),
             accounts: Accounts::default(),
             dialer: Dialer::default(),
+            bans: config.bans,
             announced_addresses: BTreeMap::new(),
             outputs: VecDeque::new(),
             removed_peer: None,
@@ -137,23 +140,26 @@ impl Peers {
         identities.into_iter().map(|it| (it, self.find_address(&it).map(str::to_owned))).collect()
     }
 
-    /// Lists the identities that are connected, targets or private peers, and the admitted ones
-    /// that were connected before.
+    /// Lists the identities that are connected, targets, private peers or banned, and the admitted
+    /// ones that were connected before.
     pub fn list_peers(&self) -> Vec<PeerSummary> {
         let mut identities: BTreeSet<_> = self.accounts.iter_identities().collect();
         identities.extend(self.dialer.iter_targets().chain(self.admission.iter_private()));
-        let build_summary = |identity| PeerSummary {
+        identities.retain(|it| {
+            self.find_identity(it).is_some() || self.find_role(it) != PeerRole::Observer
+        });
+        identities.union(&self.bans).map(|identity| self.describe_peer(*identity)).collect()
+    }
+
+    pub fn describe_peer(&self, identity: PublicKey) -> PeerSummary {
+        let account = self.accounts.find_account(&identity);
+        PeerSummary {
             identity,
             peer: self.find_identity(&identity),
             role: self.find_role(&identity),
             address: self.find_address(&identity).map(str::to_owned),
-            counters: self
-                .accounts
-                .find_account(&identity)
-                .map(Account::get_counters)
-                .unwrap_or_default(),
-        };
-        let summaries = identities.into_iter().map(build_summary);
-        summaries.filter(|it| it.peer.is_some() || it.role != PeerRole::Observer).collect()
+            counters: account.map(Account::get_counters).unwrap_or_default(),
+            temporary_ban_us: self.get_temporary_ban_end(&identity).saturating_sub(self.timeout_at),
+        }
     }
 }

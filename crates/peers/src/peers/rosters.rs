@@ -33,6 +33,14 @@ impl Peers {
         }
     }
 
+    /// Reports the chain view's finality, which a rollback lowers. A node that a roster removes at or
+    /// below `height` is not admitted.
+    pub fn set_finalized_height(&mut self, height: Option<u64>) {
+        if self.rosters.set_finalized_height(height) {
+            self.apply_roles();
+        }
+    }
+
     /// Reports a rollback to `height`, which makes the later rosters pending again.
     pub fn lower_height(&mut self, now: Timestamp, height: u64) {
         if self.rosters.lower_height(now, height) {
@@ -95,6 +103,12 @@ impl Peers {
 
     fn apply_rosters(&mut self) {
         self.outputs.push_back(Output::Persist(self.rosters.get_stored().clone()));
+        self.apply_roles();
+        self.outputs.push_back(Output::RosterChanged);
+    }
+
+    /// Removes the targets and closes the connections whose role has changed.
+    fn apply_roles(&mut self) {
         let targets = self.dialer.iter_targets();
         for identity in targets.filter(|it| !self.may_dial(it)).collect::<Vec<_>>() {
             self.dialer.remove_target(&identity);
@@ -112,7 +126,6 @@ impl Peers {
         for identity in self.accounts.iter_identities().filter(is_unlisted).collect::<Vec<_>>() {
             self.accounts.release_account(identity);
         }
-        self.outputs.push_back(Output::RosterChanged);
     }
 
     pub(super) fn find_role(&self, identity: &PublicKey) -> PeerRole {

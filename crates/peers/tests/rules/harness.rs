@@ -45,6 +45,7 @@ pub fn build_config(node_count: usize) -> PeersConfig {
         observer_slot_count: 0,
         reserved_observers: Vec::new(),
         upstream_peers: Vec::new(),
+        bans: Default::default(),
         max_witness_bytes: DEFAULT_MAX_WITNESS_BYTES,
         seed: [7; 32],
     }

@@ -1,5 +1,6 @@
 //! The rules of `Peers`, in virtual time.
 
+mod bans;
 mod budgets;
 mod connections;
 mod dialing;

@@ -1,6 +1,7 @@
 //! One relay node: it passes each event to the component that owns the rule, and each component's
 //! outputs to the others and to the driver. It has no rule of its own.
 
+mod bans;
 mod chain;
 mod followers;
 mod history;
@@ -103,6 +104,7 @@ impl<S: ChunkScheme> Node<S> {
             observer_slot_count: config.observer_slot_count,
             reserved_observers: config.reserved_observers.clone(),
             upstream_peers: config.upstream_peers.clone(),
+            bans: stored.bans,
             max_witness_bytes: config.max_witness_bytes,
             seed: config.seed,
         };
@@ -155,6 +157,7 @@ impl<S: ChunkScheme> Node<S> {
             .get_finalized_height()
             .into_iter()
             .for_each(|height| node.peers.set_height(now, height));
+        node.peers.set_finalized_height(node.get_chain_view().get_valid_finalized_height());
         node.apply_rosters(now);
         node.route_outputs(now);
         node

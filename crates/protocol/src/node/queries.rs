@@ -7,11 +7,12 @@ use witness_commitment::PublicKey;
 use crate::*;
 
 impl<S: ChunkScheme> Node<S> {
-    /// Returns true if a roster, `peers` or `private_peers` lists `identity`.
-    pub fn is_known_identity(&self, identity: &PublicKey) -> bool {
-        self.peers.get_rosters().find_node(identity).is_some()
+    /// Returns true if a roster, `peers` or `private_peers` admits `identity`, and it is not banned.
+    pub fn admits_queries(&self, identity: &PublicKey) -> bool {
+        let is_listed = self.peers.get_rosters().is_admitted(identity)
             || self.config.peers.iter().any(|peer| peer.identity == *identity)
-            || self.config.private_peers.contains(identity)
+            || self.config.private_peers.contains(identity);
+        is_listed && !self.get_bans().contains(identity)
     }
 
     /// Returns the configured, announced or listed address at which this node would dial `identity`.

@@ -237,37 +237,42 @@ impl<S: ChunkScheme> Node<S> {
         }
     }
 
-    /// Lists every identity that is connected, is being dialed, or was connected before.
+    /// Lists every identity that is connected, is being dialed, is banned, or was connected before.
     pub fn list_peers(&self) -> Vec<PeerInfo> {
-        let describe = |PeerSummary { identity, peer, role, counters, .. }| {
-            let hello = peer.map(|peer| self.topology.get_hello(peer));
-            let roster = peer.and_then(|peer| self.roster_exchange.find_latest_offer(peer));
-            PeerInfo {
-                identity,
-                connected: peer.is_some(),
-                role,
-                penalty_count: counters.penalty_count,
-                ban_count: counters.ban_count,
-                rtt_us: peer.and_then(|peer| self.transfers.get_rtt_us(peer)),
-                release: hello.map(|hello| hello.release.clone()),
-                extensions: hello
-                    .iter()
-                    .flat_map(|it| it.extensions.list_names())
-                    .map(String::from)
-                    .collect(),
-                roster_version: roster.map(|offer| offer.digest.version),
-                roster_hash: roster.map(|offer| offer.digest.content_hash),
-                demoted: peer.is_some_and(|peer| self.transfers.is_overdue(peer)),
-                chunk_bytes_received: counters.useful_bytes_received
-                    + counters.wasted_bytes_received,
-                chunk_bytes_sent: counters.chunk_bytes_sent,
-                invalid_bytes_received: counters.invalid_bytes_received,
-                useless_bytes_received: counters.useless_bytes_received,
-                address: None,
-                dial_error: None,
-            }
-        };
-        self.peers.list_peers().into_iter().map(describe).collect()
+        self.peers.list_peers().into_iter().map(|it| self.describe_peer(it.identity)).collect()
+    }
+
+    pub fn describe_peer(&self, identity: witness_commitment::PublicKey) -> PeerInfo {
+        let PeerSummary { peer, role, counters, temporary_ban_us, .. } =
+            self.peers.describe_peer(identity);
+        let hello = peer.map(|peer| self.topology.get_hello(peer));
+        let roster = peer.and_then(|peer| self.roster_exchange.find_latest_offer(peer));
+        PeerInfo {
+            identity,
+            name: self.get_label(identity).name,
+            connected: peer.is_some(),
+            banned: self.get_bans().contains(&identity),
+            temporary_ban_ms: (temporary_ban_us > 0).then(|| temporary_ban_us.div_ceil(1000)),
+            role,
+            penalty_count: counters.penalty_count,
+            ban_count: counters.ban_count,
+            rtt_us: peer.and_then(|peer| self.transfers.get_rtt_us(peer)),
+            release: hello.map(|hello| hello.release.clone()),
+            extensions: hello
+                .iter()
+                .flat_map(|it| it.extensions.list_names())
+                .map(String::from)
+                .collect(),
+            roster_version: roster.map(|offer| offer.digest.version),
+            roster_hash: roster.map(|offer| offer.digest.content_hash),
+            demoted: peer.is_some_and(|peer| self.transfers.is_overdue(peer)),
+            chunk_bytes_received: counters.useful_bytes_received + counters.wasted_bytes_received,
+            chunk_bytes_sent: counters.chunk_bytes_sent,
+            invalid_bytes_received: counters.invalid_bytes_received,
+            useless_bytes_received: counters.useless_bytes_received,
+            address: None,
+            dial_error: None,
+        }
     }
 
     pub fn count_evidence(&self) -> usize {

@@ -82,9 +82,11 @@ impl<S: ChunkScheme> Node<S> {
         }
         // The sentries get the turns before the announcements that need them.
         self.send_chain_updates();
-        if let Some(height) = self.get_chain_view().get_valid_finalized_height() {
+        let finalized_height = self.get_chain_view().get_valid_finalized_height();
+        if let Some(height) = finalized_height {
             self.peers.set_height(now, height);
         }
+        self.peers.set_finalized_height(finalized_height);
         self.topology.set_producer(now, self.is_producing_soon(now));
     }
 

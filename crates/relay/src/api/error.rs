@@ -54,8 +54,8 @@ impl ApiError {
             }
             WaitingFor::Peers => {
                 "the relay has not caught up: it needs a reply from a ready peer that has this turn, \
-                 or from a majority of its peers; see `witness-relay peers`. Without peers it needs \
-                 a roster, or network.standalone. If its data_directory was emptied or restored, and no \
+                 or from a majority of its peers, in which a banned one counts as down; see \
+                 `witness-relay peers`. Without peers it needs a roster, or network.standalone. If its data_directory was emptied or restored, and no \
                  public peer is ready, all of its peers and theirs must reply: start each missing \
                  relay, or remove it from the roster, network.peers and network.private_peers. Such a \
                  relay also signs at no height that is final at all of its ready peers. `witness-relay \

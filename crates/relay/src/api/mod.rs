@@ -3,6 +3,7 @@
 //! Handlers call the core directly, under its lock, and wait through [`crate::waiters::Waiters`].
 
 mod access;
+mod bans;
 mod chain;
 mod direct;
 mod disk_stalls;
@@ -195,6 +196,8 @@ fn build_api_routes() -> Router<Arc<Api>> {
         .route("/v1/ready", post(chain::force_readiness))
         .route("/v1/buffers", post(shared_buffers::post_buffer))
         .route("/v1/peers", get(monitoring::list_peers))
+        .route("/v1/peers/ban", post(bans::ban_peer))
+        .route("/v1/peers/unban", post(bans::unban_peer))
         .route("/v1/status", get(monitoring::get_status))
         .route("/v1/timeline/{height}", get(monitoring::list_timelines))
         .route("/v1/events", get(events::get_events))

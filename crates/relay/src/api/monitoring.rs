@@ -16,6 +16,7 @@ use witness_protocol::{
     BlockId, ChainError, Evidence, NodeStatus, PeerInfo, PublishError, RosterReport, WaitingFor,
 };
 
+use super::bans::describe_banned_voters;
 use super::extract::{Path, Query};
 use super::signing_status::find_record_refusal;
 use super::{Api, ApiError, ApiState, Cause, run_blocking};
@@ -149,6 +150,7 @@ pub(super) async fn get_metrics(State(api): ApiState) -> impl IntoResponse {
         warning_count: list_warnings(&api, &status, refusal).len(),
         disk_cache_bytes: cache.get_used_bytes(),
         disk_available_bytes: *api.disk_available_bytes.lock(),
+        ban_count: api.relay.engine.query_node(|node| node.get_bans().len()),
         status,
         counters,
     };
@@ -213,7 +215,8 @@ fn list_warnings(api: &Api, status: &NodeStatus, refusal: Option<String>) -> Vec
         status,
     ));
     let identities = api.relay.engine.query_node(|node| node.list_small_segment_peers());
-    warnings.extend((!identities.is_empty()).then(|| describe_small_segments(&identities)));
+    let labels = Vec::from_iter(identities.into_iter().map(|it| api.relay.engine.get_label(it)));
+    warnings.extend((!labels.is_empty()).then(|| describe_small_segments(&labels)));
     let is_whole_network = |node: &RelayNode| {
         let config = node.get_config();
         config.is_standalone
@@ -254,6 +257,9 @@ fn list_chain_warnings(node: &RelayNode, status: &NodeStatus) -> Vec<String> {
              `witness-relay peers`"
         )
     }));
+    if unsignable.is_some() || status.waiting_for == Some(WaitingFor::Peers) {
+        warnings.extend(describe_banned_voters(node));
+    }
     warnings.extend(node.get_unreached_height().map(|height| format!(
         "the witness that was published at height {height} has reached no peer: check that the \
          peers are connected and have the schedule; a sentry can take it through network.trusted_peers"
@@ -263,7 +269,8 @@ fn list_chain_warnings(node: &RelayNode, status: &NodeStatus) -> Vec<String> {
             ChainError::StaleEpoch { .. } => ": its validator must send the current epoch",
             _ => "",
         };
-        format!("the chain view of the trusted peer {identity} is refused: {error}{advice}")
+        let peer = node.get_label(identity);
+        format!("the chain view of the trusted peer {peer} is refused: {error}{advice}")
     }));
     warnings.extend(describe_invalid_finality(status));
     if let Some((header_height, finalized_height)) =
@@ -320,7 +327,7 @@ pub(super) async fn list_peers(State(api): ApiState) -> Json<Vec<PeerInfo>> {
     for peer in &mut peers {
         if peer.connected {
             peer.address = addresses.get(&peer.identity).copied();
-        } else {
+        } else if !peer.banned {
             let dial_results = api.relay.connector.get_dial_results();
             peer.dial_error = dial_results.describe_failure(Instant::now(), &peer.identity);
         }

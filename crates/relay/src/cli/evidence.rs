@@ -8,6 +8,7 @@ use witness_relay::files::{parse_json_object, read_text};
 
 use super::connection::ConnectionArguments;
 use super::output::{format_bytes, format_table, print_line};
+use super::peers::PeerNames;
 
 const PAGE_ITEM_COUNT: usize = 100;
 
@@ -53,10 +54,12 @@ async fn list_evidence(after_id: u64, limit: usize, connection: ConnectionArgume
         }
     }
     let header = ["ID", "KIND", "OFFENDER", "PROOF", "DETAIL"];
-    connection.print_result(&items, |items| format_table(&header, items.iter().map(format_item)))
+    let names = PeerNames::fetch(&client).await?;
+    let rows = items.iter().map(|item| format_item(item, &names));
+    connection.print_result(&items, |_| format_table(&header, rows))
 }
 
-fn format_item(item: &Evidence) -> [String; 5] {
+fn format_item(item: &Evidence, names: &PeerNames) -> [String; 5] {
     let detail = match &item.offense {
         Offense::InvalidChunk { commitment, chunk_index } => {
             format!("height {}, chunk {chunk_index}", commitment.commitment.height)
@@ -72,14 +75,20 @@ fn format_item(item: &Evidence) -> [String; 5] {
     };
     let kind = item.offense.get_kind().to_owned();
     let is_proof = if item.is_proof { "yes" } else { "no" };
-    [item.id.to_string(), kind, item.offender.to_string(), is_proof.to_owned(), detail]
+    [
+        item.id.to_string(),
+        kind,
+        names.get_label(item.offender).to_string(),
+        is_proof.to_owned(),
+        detail,
+    ]
 }
 
 fn verify_evidence(path: &Path) -> Result<()> {
     let item: Evidence = parse_json_object(&read_text(path)?)
         .with_context(|| format!("{} is not one evidence item", path.display()))?;
     item.verify().with_context(|| format!("{} proves no fault", path.display()))?;
-    let [_, kind, offender, _, detail] = format_item(&item);
+    let [_, kind, offender, _, detail] = format_item(&item, &PeerNames::default());
     print_line(format!(
         "Proven: {kind} by {offender} at {detail} of chain {:?}.",
         item.chain_id.as_str()

@@ -12,7 +12,10 @@ mod network;
 mod network_page;
 mod node;
 mod output;
+mod peers;
 mod roster;
+mod roster_diff;
+mod roster_edit;
 mod schedule;
 mod signer;
 mod status;
@@ -74,8 +77,8 @@ enum Command {
     /// then accept another witness for a block than it did before. It signs nothing until it has
     /// caught up
     ForceReady(ConnectionArguments),
-    /// List the relay's peers
-    Peers(ConnectionArguments),
+    /// List the relay's peers, or ban one
+    Peers(peers::PeersArguments),
     /// Show when each step of a block happened at this relay
     Timeline(timeline::TimelineArguments),
     /// Show whether the whole network met the deadline
@@ -84,7 +87,7 @@ enum Command {
     /// List or verify evidence of faults
     #[command(subcommand)]
     Evidence(evidence::EvidenceCommand),
-    /// Show or replace the roster of a running relay
+    /// Edit, compare and sign rosters, and show or replace that of a running relay
     #[command(subcommand)]
     Roster(roster::RosterCommand),
     /// Show or extend the producer schedule of a running relay
@@ -153,7 +156,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Import(arguments) => block_on(history::import_witnesses(arguments)),
         Command::Status(arguments) => block_on(status::show_status(arguments)),
         Command::ForceReady(arguments) => block_on(status::force_readiness(arguments)),
-        Command::Peers(arguments) => block_on(status::show_peers(arguments)),
+        Command::Peers(arguments) => block_on(peers::run_peers_command(arguments)),
         Command::Timeline(arguments) => block_on(timeline::show_timelines(arguments)),
         Command::Network(command) => block_on(network::run_network_command(command)),
         Command::Evidence(command) => block_on(evidence::run_evidence_command(command)),

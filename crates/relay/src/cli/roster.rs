@@ -1,4 +1,4 @@
-//! `roster show`, `roster sign` and `roster apply`.
+//! The `roster` commands.
 
 use std::path::PathBuf;
 
@@ -11,16 +11,32 @@ use witness_relay::files::create_file;
 use witness_relay::keys::read_key_file;
 
 use super::connection::ConnectionArguments;
-use super::output::{format_table, print_line};
+use super::output::print_line;
+use super::roster_diff::{check_successor, format_diff};
+use super::roster_edit::{AddArguments, RemoveArguments, add_node, remove_node};
 
 #[derive(clap::Subcommand)]
 pub enum RosterCommand {
-    /// Print the roster with the highest version
+    /// Print the roster with the highest version, as a roster file
     Show(ConnectionArguments),
+    /// Add a node to the draft of the next roster, or replace its entry
+    Add(AddArguments),
+    /// Remove a node from the draft of the next roster
+    Remove(RemoveArguments),
+    /// Print what a roster changes
+    Diff {
+        /// The earlier roster, in TOML or JSON
+        previous: PathBuf,
+        /// The later roster
+        next: PathBuf,
+    },
     /// Add an authority's signature to a roster, so that relays take it from their peers
     Sign {
         /// A roster in TOML or JSON, which other authorities may have signed
         file: PathBuf,
+        /// The roster against which the changes are printed. Without it, every entry is printed
+        #[arg(long, value_name = "FILE")]
+        previous: Option<PathBuf>,
         /// The key file of one of network.roster_authorities
         #[arg(long, value_name = "FILE")]
         key: PathBuf,
@@ -43,19 +59,43 @@ pub enum RosterCommand {
 pub async fn run_roster_command(command: RosterCommand) -> Result<()> {
     match command {
         RosterCommand::Show(connection) => {
-            connection.print_result(&connection.create_client()?.get_roster().await?, format_roster)
+            let roster = connection.create_client()?.get_roster().await?;
+            let (summary, text) = (format_summary(&roster), toml::to_string(&roster)?);
+            let comment = summary.replace('\n', "\n# ");
+            connection.print_result(&roster, |_| format!("# {comment}\n{}", text.trim_end()))
         }
-        RosterCommand::Sign { file, key: key_file, chain_id, output } => {
+        RosterCommand::Add(arguments) => add_node(arguments),
+        RosterCommand::Remove(arguments) => remove_node(arguments),
+        RosterCommand::Diff { previous, next } => {
+            print_line(format_diff(&read_roster_file(&previous)?, &read_roster_file(&next)?))
+        }
+        RosterCommand::Sign { file, previous, key: key_file, chain_id, output } => {
             let (mut roster, key) = (read_roster_file(&file)?, read_key_file(&key_file)?);
             ensure!(
                 key.get_public_key().get_address().is_none(),
                 "{} is a secp256k1 key: expected an Ed25519 key",
                 key_file.display()
             );
+            let previous = previous.as_deref().map(read_roster_file).transpose()?;
+            if let Some(previous) =
+                previous.as_ref().filter(|it| it.get_hash() != roster.get_hash())
+            {
+                check_successor(previous, &roster)?;
+            }
+            let mut lines = vec![format_diff(&previous.unwrap_or_default(), &roster)];
+            let signers = Vec::from_iter(roster.signatures.iter().map(|it| it.signer));
             sign_roster(&mut roster, &chain_id, &key);
+            for signer in signers {
+                if roster.signatures.iter().all(|it| it.signer != signer) {
+                    lines.push(format!(
+                        "The signature of {signer} is removed: it is for other content or another chain_id."
+                    ));
+                }
+            }
             roster.validate()?;
             create_file(&output, &toml::to_string(&roster)?, 0o644)?;
-            print_line(format_summary(&roster))
+            lines.push(format_summary(&roster));
+            print_line(lines.join("\n"))
         }
         RosterCommand::Apply { file, connection } => {
             let (roster, client) = (read_roster_file(&file)?, connection.create_client()?);
@@ -80,13 +120,4 @@ fn format_summary(roster: &Roster) -> String {
         roster.get_hash(),
         signatures.len()
     )
-}
-
-fn format_roster(roster: &Roster) -> String {
-    let rows = roster.nodes.iter().map(|node| {
-        let uplink = format!("{} Mbit/s", node.uplink_mbit);
-        [node.identity.to_string(), node.address.clone(), node.region.clone(), uplink]
-    });
-    let table = format_table(&["IDENTITY", "ADDRESS", "REGION", "UPLINK"], rows);
-    format!("{}\n{table}", format_summary(roster))
 }

@@ -11,6 +11,7 @@ use witness_relay::delay_cause::{
 
 use super::connection::ConnectionArguments;
 use super::output::{format_bytes, format_optional, format_table};
+use super::peers::PeerNames;
 
 #[derive(clap::Args)]
 pub struct TimelineArguments {
@@ -27,17 +28,20 @@ pub struct MissingTimeline(u64);
 pub async fn show_timelines(
     TimelineArguments { height, connection }: TimelineArguments,
 ) -> Result<()> {
-    let timelines = connection.create_client()?.get_timelines(height).await?;
+    let client = connection.create_client()?;
+    let timelines = client.get_timelines(height).await?;
     ensure!(!timelines.is_empty(), MissingTimeline(height));
+    let names = PeerNames::fetch(&client).await?;
     connection.print_result(&timelines, |timelines| {
-        timelines.iter().map(format_timeline).collect::<Vec<_>>().join("\n\n")
+        timelines.iter().map(|it| format_timeline(it, &names)).collect::<Vec<_>>().join("\n\n")
     })
 }
 
-fn format_timeline(body: &TimelineBody) -> String {
+fn format_timeline(body: &TimelineBody, names: &PeerNames) -> String {
+    let format_peer = |identity| format!("{:#}", names.get_label(identity));
     let timeline = &body.timeline;
     let origin = match timeline.announced_by {
-        Some(peer) => format!("announced by peer {peer:.16}"),
+        Some(peer) => format!("announced by peer {}", format_peer(peer)),
         None if timeline.is_published_here() => "published here".to_owned(),
         None => "accepted with a later schedule".to_owned(),
     };
@@ -59,13 +63,13 @@ fn format_timeline(body: &TimelineBody) -> String {
         let mut sources = timeline.sources.clone();
         sources.sort_by_key(|source| Reverse(source.byte_count));
         let rows = (sources.iter())
-            .map(|source| [format!("{:.16}", source.peer), format_bytes(source.byte_count)]);
+            .map(|source| [format_peer(source.peer), format_bytes(source.byte_count)]);
         sections.push(format_table(&["PEER", "RECEIVED"], rows));
     }
     if !timeline.stalls.is_empty() {
         let rows = timeline.stalls.iter().map(|stall| {
             let duration = format_microseconds(stall.duration_us);
-            [format!("{:.16}", stall.peer), format_offset(timeline, stall.started_at), duration]
+            [format_peer(stall.peer), format_offset(timeline, stall.started_at), duration]
         });
         sections.push(format_table(&["STALLED PEER", "FROM", "DURATION"], rows));
     }
@@ -178,7 +182,7 @@ mod tests {
     fn assert_last_line(edit_timeline: impl FnOnce(&mut TimelineBody), expected: &str) {
         let mut body = create_timeline();
         edit_timeline(&mut body);
-        assert_eq!(format_timeline(&body).lines().last(), Some(expected));
+        assert_eq!(format_timeline(&body, &PeerNames::default()).lines().last(), Some(expected));
     }
 
     #[test]
@@ -229,6 +233,9 @@ STALLED PEER      FROM       DURATION
 aaaaaaaaaaaaaaaa  +100.0 ms  150.0 ms
 
 Readable 400.0 ms after the announcement. The last step was the download.";
-        assert_eq!(format_timeline(&body).split_once("\n\n").unwrap().1, expected);
+        assert_eq!(
+            format_timeline(&body, &PeerNames::default()).split_once("\n\n").unwrap().1,
+            expected
+        );
     }
 }

@@ -6,8 +6,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 use witness_commitment::PublicKey;
-use witness_protocol::Message;
 use witness_protocol::wire::{Extensions, ProbeReply, ProbeRequest, QueryRefusal};
+use witness_protocol::{Message, PeerLabel};
 use witness_transport::{Endpoint, HandshakeError, Session};
 
 use super::Outcome::*;
@@ -31,7 +31,18 @@ const CLOCK_OFFSET_MS_FAILURE: f64 = 1000.0;
 #[derive(Clone)]
 pub(super) struct Member {
     pub(super) identity: PublicKey,
+    pub(super) name: Option<String>,
     pub(super) address: String,
+}
+
+impl std::fmt::Display for Member {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        if self.name.is_some() {
+            let label = PeerLabel { identity: self.identity, name: self.name.clone() };
+            write!(formatter, "{label:#} at ")?;
+        }
+        formatter.write_str(&self.address)
+    }
 }
 
 #[derive(Clone)]
@@ -48,7 +59,8 @@ pub(super) struct Answer {
 pub(super) enum ProbeError {
     #[error(
         "it does not admit this identity: have a roster list this node, with an effective_height \
-         that has not come, or list it in that node's network.peers or network.private_peers"
+         that has not come, or list it in that node's network.peers or network.private_peers. \
+         Its operator may also have banned this identity"
     )]
     NotAdmitted,
     #[error("it limits the rate of this identity's queries: try again in a minute")]
@@ -110,7 +122,7 @@ pub(super) async fn send_probe(
 #[derive(Default)]
 pub(super) struct Survey {
     pub(super) answers: Vec<Answer>,
-    /// The addresses of the members that have each error.
+    /// The members that have each error.
     errors: BTreeMap<ProbeError, Vec<String>>,
 }
 
@@ -128,7 +140,7 @@ impl Survey {
     pub(super) fn add_result(&mut self, member: &Member, result: Result<Answer, ProbeError>) {
         match result {
             Ok(answer) => self.answers.push(answer),
-            Err(error) => self.errors.entry(error).or_default().push(member.address.clone()),
+            Err(error) => self.errors.entry(error).or_default().push(member.to_string()),
         }
     }
 
@@ -236,7 +248,7 @@ impl Survey {
             "another process with this identity is seen by {} of {members} ({} sees it at \
              {:.45}): stop it, or give each its own identity_key_file",
             sources.len(),
-            member.address,
+            member,
             source.as_deref().unwrap_or("an undisclosed address"),
         );
         Ok(Check::Identity.report(Failed, message))

@@ -13,12 +13,13 @@ mod resources;
 mod settings;
 mod workload;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::Result;
 use serde::Serialize;
-use witness_protocol::{Roster, StoredRosters};
+use witness_commitment::PublicKey;
+use witness_protocol::{Roster, StoredRosters, StoredState};
 use witness_transport::Endpoint;
 
 use self::Outcome::*;
@@ -54,6 +55,7 @@ pub struct Doctor<'a> {
     /// The stored roster or the roster file, whichever has the higher version.
     pub latest_roster: Option<Arc<Roster>>,
     stored_rosters: StoredRosters,
+    bans: BTreeSet<PublicKey>,
     endpoint: Endpoint,
 }
 
@@ -61,14 +63,14 @@ impl<'a> Doctor<'a> {
     /// Fails on what would stop a start, except a port or a lock in use. Changes nothing on disk.
     pub fn new(config: &'a Config) -> Result<Self> {
         let files = config.read_files()?;
-        let stored_rosters = config.check_storage(&files)?;
+        let StoredState { rosters: stored_rosters, bans, .. } = config.check_storage(&files)?;
         config.check_listen_addresses()?;
         config.api.check_tokens(&config.data_directory)?;
         let rosters = files.roster.clone().map(Arc::new).into_iter();
         let latest_roster =
             rosters.chain(stored_rosters.get_latest().cloned()).max_by_key(|it| it.version);
         let endpoint = create_endpoint(config, &files, latest_roster.as_deref())?;
-        Ok(Self { config, files, latest_roster, stored_rosters, endpoint })
+        Ok(Self { config, files, latest_roster, stored_rosters, bans, endpoint })
     }
 
     /// Runs the checks that need neither the network nor a measurement.
@@ -161,8 +163,12 @@ impl<'a> Doctor<'a> {
         }
         addresses.extend(network.peers.iter().map(|it| (it.identity, it.address.as_str())));
         addresses.retain(|it, _| *it != identity && !network.private_peers.contains(it));
-        let members = addresses.into_iter();
-        members.map(|(identity, address)| Member { identity, address: address.into() }).collect()
+        addresses.retain(|it, _| !self.bans.contains(it));
+        let build_member = |(identity, address): (PublicKey, &str)| {
+            let entry = self.latest_roster.as_ref().and_then(|it| it.find_node(&identity));
+            Member { identity, name: entry.and_then(|it| it.name.clone()), address: address.into() }
+        };
+        addresses.into_iter().map(build_member).collect()
     }
 }
 

@@ -57,7 +57,7 @@ pub(super) async fn check_paths(
         });
         for (Answer { member, .. }, result) in sample.iter().zip(join_all(probes).await) {
             if let Ok((_, Err(error))) = &result {
-                packet_errors.push(format!("{}: {error}", member.address));
+                packet_errors.push(format!("{member}: {error}"));
             }
             survey.add_result(member, result.map(|(answer, _)| answer));
         }
@@ -141,7 +141,7 @@ fn check_dials(
         let has_missed = dialers.as_ref().is_some_and(|it| !it.contains(&member.identity));
         let error = (dial.error.as_deref())
             .or(has_missed.then_some("another process with this identity answers there"))?;
-        Some((&dial.address, format!("from {}: {error:.200}", member.address)))
+        Some((&dial.address, format!("from {member}: {error:.200}")))
     }));
     let (dial_count, members) = (dials.len(), format_members(dials.len()));
     let Some((address, error)) = errors.first() else {

@@ -156,13 +156,12 @@ fn is_undialable(address: SocketAddr) -> bool {
 pub(super) const LARGE_PACKETS_ADVICE: &str = "a tunnel or firewall probably drops large ones, so \
     lower the MTU, or run `sysctl -w net.ipv4.tcp_mtu_probing=1`";
 
-/// Describes the connections with `identities` that were dialed with small segments.
-pub(crate) fn describe_small_segments(identities: &[PublicKey]) -> String {
-    let names: Vec<_> = identities.iter().take(3).map(ToString::to_string).collect();
+/// Describes the connections with `peers` that were dialed with small segments.
+pub(crate) fn describe_small_segments(peers: &[witness_protocol::PeerLabel]) -> String {
     format!(
         "connections stalled twice although their handshakes passed, and now use small packets \
          ({} in all, with {}): {LARGE_PACKETS_ADVICE}",
-        identities.len(),
-        names.join(", ")
+        peers.len(),
+        crate::peer_selector::format_labels(peers)
     )
 }

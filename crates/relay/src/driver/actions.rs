@@ -49,7 +49,8 @@ impl Driver {
                 relay.connector.start_dial(identity, address, uses_small_segments);
             }
             Action::SmallSegmentsUsed(identity) => {
-                warn_about_peer(format_args!("{}", describe_small_segments(&[identity])))
+                let message = describe_small_segments(&[relay.engine.get_label(identity)]);
+                warn_about_peer(format_args!("{message}"))
             }
             Action::Close { connection, reason } => self.close_connection(connection, reason),
             Action::PauseReads { connection, until } => {
@@ -105,8 +106,8 @@ impl Driver {
                 self.apply_rollback(previous_finalized_height, &commitments);
             }
             Action::EvidenceRecorded(evidence) => {
-                let (id, kind, offender) =
-                    (evidence.id, evidence.offense.get_kind(), evidence.offender);
+                let (id, kind) = (evidence.id, evidence.offense.get_kind());
+                let offender = relay.engine.get_label(evidence.offender);
                 warn_about_peer(format_args!("evidence {id}: {kind} by {offender}"));
                 relay.metrics.record_evidence(&evidence);
             }

@@ -288,24 +288,25 @@ impl Driver {
         let has_recent_connection = (self.peers.values()).any(|other| {
             other.identity == identity && other.connected_at.elapsed() < SIMULTANEOUS_DIAL_WINDOW
         });
+        let peer = self.relay.engine.get_label(identity);
         match reason {
             CloseReason::Duplicate if has_recent_connection => {
-                debug!(%identity, "closed one of two simultaneous connections");
+                debug!(%peer, "closed one of two simultaneous connections");
             }
             CloseReason::NotAdmitted
             | CloseReason::OwnIdentity
             | CloseReason::Duplicate
             | CloseReason::Banned => {
-                warn_about_peer(format_args!("closed the connection with {identity}: {reason}"));
+                warn_about_peer(format_args!("closed the connection with {peer}: {reason}"));
             }
-            _ => debug!(%identity, %reason, "closed the connection"),
+            _ => debug!(%peer, %reason, "closed the connection"),
         }
     }
 
     /// Closes a connection that has failed, and notifies the core. It is never a penalty.
     fn drop_connection(&mut self, id: ConnectionId, error: &io::Error) {
         if let Some(peer) = self.peers.remove(&id) {
-            debug!(identity = %peer.identity, %error, "connection lost");
+            debug!(peer = %self.relay.engine.get_label(peer.identity), %error, "connection lost");
             // A peer also closes the second of two simultaneous connections without a frame.
             let is_connected = || self.peers.values().any(|other| other.identity == peer.identity);
             if peer.is_outbound && !peer.has_sent_frame && !is_connected() {

@@ -186,5 +186,6 @@ async fn query_member(
             open_query(relay.connector.get_endpoint(), address, identity).await?;
         request_summary(&mut session, chain_id, blocks).await
     };
+    let query = async { relay.run_until_banned(&identity, query).await.ok_or(QueryError::Banned)? };
     timeout(QUERY_TIMEOUT, query).await.map_err(|_| HandshakeError::Timeout("the query"))?
 }

@@ -46,6 +46,8 @@ pub enum QueryError {
     Io(#[from] io::Error),
     #[error("the reply is not the expected frame, or its signature is invalid")]
     InvalidReply,
+    #[error("this relay has banned the node, and does not query it")]
+    Banned,
 }
 
 /// Returns a session that is ready for one request, and the node's `Hello`. The caller sets the timeout.
@@ -73,7 +75,7 @@ pub(crate) async fn serve_queries(
     let padding_limiter = Arc::<Mutex<PaddingLimiter>>::default();
     while let Some(session) = sessions.recv().await {
         let identity = session.identity;
-        let admission = match relay.engine.query_node(|node| node.is_known_identity(&identity)) {
+        let admission = match relay.engine.query_node(|node| node.admits_queries(&identity)) {
             true => limiter.admit_session(relay.engine.clock.get_time(), identity),
             false => Err(QueryRefusal::NotAdmitted),
         };
@@ -83,7 +85,7 @@ pub(crate) async fn serve_queries(
             let answer = serve_query(session, admission, &relay, &api, &padding_limiter);
             let answer = tokio::time::timeout(SESSION_TIMEOUT, answer);
             let result = open_sessions.run_in_slot(identity, answer).await;
-            debug!(%identity, ?admission, ?result, "query session ended");
+            debug!(peer = %relay.engine.get_label(identity), ?admission, ?result, "query session ended");
         });
     }
 }
@@ -98,6 +100,18 @@ async fn serve_query(
     if let Err(refusal) = admission {
         return session.send_message(&Message::QueryRefusal(refusal)).await;
     }
+    let identity = session.identity;
+    let answer = answer_request(session, relay, api, padding_limiter);
+    let result = relay.run_until_banned(&identity, answer).await;
+    result.unwrap_or_else(|| Err(io::Error::other("the operator has banned the identity")))
+}
+
+async fn answer_request(
+    mut session: Session,
+    relay: &Relay,
+    api: &ApiHandle,
+    padding_limiter: &Mutex<PaddingLimiter>,
+) -> io::Result<()> {
     let extensions = Extensions(Extensions::SUPPORTED.0 | Extensions::PROBE.0);
     let hello = Hello { extensions, release: crate::RELEASE.to_owned() };
     session.send_message(&Message::Hello(Box::new(hello))).await?;

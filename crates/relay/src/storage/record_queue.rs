@@ -72,6 +72,7 @@ impl RecordQueue {
             |height: u64, block_hash| format!("header/{height:020}/{block_hash}");
         let keys = match &record {
             Record::Rosters(_) => vec![ROSTER_KEY.to_owned()],
+            Record::Bans(_) => vec!["bans".to_owned()],
             Record::EarlierEpoch { commitment, .. } => vec![format_earlier_key(commitment)],
             Record::Published(commitment) => vec![format_key("published", commitment.into())],
             Record::Store(record) => match record {

@@ -7,7 +7,7 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, Result};
 use tracing::warn;
 use witness_body_store::{BodyCache, CacheLimits, measure_bodies};
-use witness_protocol::{StoredRosters, StoredState};
+use witness_protocol::StoredState;
 
 use super::database::check_space;
 use super::migration::migrate_reset_files;
@@ -90,8 +90,8 @@ impl Storage {
 
 impl Config {
     /// Fails if a relay could not open its stores. Changes nothing on disk, and passes while the
-    /// relay runs. Returns the stored rosters.
-    pub fn check_storage(&self, files: &ConfigFiles) -> Result<StoredRosters> {
+    /// relay runs. Returns the stored records.
+    pub fn check_storage(&self, files: &ConfigFiles) -> Result<StoredState> {
         let check_copy = |path: &Path| {
             let result =
                 check_space(path).with_context(|| format!("cannot rewrite {}", path.display()));
@@ -108,7 +108,7 @@ impl Config {
         for (path, _) in self.get_key_config().check_records()? {
             check_copy(&path)?;
         }
-        Ok(stored.rosters)
+        Ok(stored)
     }
 
     /// Returns true while a relay has the commitment store open. It takes no lock.

@@ -4,6 +4,7 @@ mod configuration;
 mod evidence;
 mod followers;
 mod references;
+mod rosters;
 mod secrets;
 
 use std::path::Path;

@@ -39,15 +39,18 @@ fn list_entries<'a>(help: &'a str, heading: &str) -> Vec<(&'a str, &'a str)> {
 /// have are added to `shared_options` instead.
 fn format_commands(command: &str, shared_options: &mut BTreeMap<String, String>) -> String {
     let help = expect_success(&mut build_command(".", &format!("{command} --help")));
-    let subcommands = list_entries(&help, "Commands:");
-    if !subcommands.is_empty() {
-        return (subcommands.iter())
-            .map(|(name, _)| format_commands(&format!("{command} {name}"), shared_options))
-            .collect();
-    }
+    let subcommands: String = (list_entries(&help, "Commands:").iter())
+        .map(|(name, _)| format_commands(&format!("{command} {name}"), shared_options))
+        .collect();
     let usage = help.lines().find_map(|line| line.strip_prefix("Usage: witness-relay ")).unwrap();
+    if usage.ends_with("<COMMAND>") {
+        return subcommands;
+    }
     let summary = help.lines().next().unwrap();
-    let mut text = format!("- **`{}`** {summary}\n", usage.replace(" [OPTIONS]", ""));
+    let mut text = format!(
+        "- **`{}`** {summary}\n",
+        usage.replace(" [OPTIONS]", "").replace(" [COMMAND]", "")
+    );
     for (name, description) in ["Arguments:", "Options:"].map(|it| list_entries(&help, it)).concat()
     {
         let item = format!("- `{name}` {}\n", description.replace("=]", "]"));
@@ -57,7 +60,7 @@ fn format_commands(command: &str, shared_options: &mut BTreeMap<String, String>)
             text += &format!("  {item}");
         }
     }
-    text
+    text + &subcommands
 }
 
 #[test]
@@ -103,6 +106,7 @@ fn metrics_reference_is_current() {
         counters: Counters::default(),
         disk_cache_bytes: 1,
         disk_available_bytes: Some(1),
+        ban_count: 0,
         warning_count: 1,
     });
     let mut items: Vec<_> = (text.lines())

@@ -103,6 +103,7 @@ impl Network {
             observer_slot_count: self.observer_slot_count,
             reserved_observers: Vec::new(),
             upstream_peers: Vec::new(),
+            bans: Default::default(),
             max_witness_bytes: DEFAULT_MAX_WITNESS_BYTES,
             seed: [index as u8; 32],
         };

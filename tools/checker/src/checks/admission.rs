@@ -20,7 +20,7 @@ pub(crate) fn check_admission(run: &Run, violations: &mut Violations) {
     }
 }
 
-/// A relay also admits the nodes of the previous roster. So this returns when every other relay
+/// Without finality, a relay also admits the previous roster. So this returns when every other relay
 /// had the last two rosters, if both omit `node` and apply at once. It returns `None` if the node
 /// has another way in: an observer slot, a private peer, an adversary, or a relay that has lost its rosters.
 fn find_removal_us(run: &Run, node: NodeIndex) -> Option<i64> {
