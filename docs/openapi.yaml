@@ -420,6 +420,7 @@ paths:
   /v1/peers/ban:
     post:
       operationId: banPeer
+      security: [{ token: [] }]
       summary: Disconnect a peer, and refuse its connections and queries
       requestBody:
         required: true
@@ -434,6 +435,7 @@ paths:
   /v1/peers/unban:
     post:
       operationId: unbanPeer
+      security: [{ token: [] }]
       summary: End the operator's ban of a peer
       requestBody:
         required: true
