@@ -13,6 +13,8 @@ def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--full-size", action="store_true", help=description)
     description = "run test_upgrade.py, from this witness-relay binary of the previous release"
     parser.addoption("--previous-binary", type=Path, help=description)
+    description = "validate the mock of Web3Signer against its openapi-specs/eth1/web3signer.yaml"
+    parser.addoption("--web3signer-openapi", type=Path, help=description)
 
 
 def pytest_ignore_collect(collection_path: Path, config: pytest.Config) -> bool | None:

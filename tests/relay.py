@@ -183,11 +183,11 @@ class Network:
     def add_relays(self, count: int) -> list[Relay]:
         return [self.add_relay() for _ in range(count)]
 
-    def start(self) -> None:
+    def start(self, is_ready_expected: bool = True) -> None:
         """Start every relay with a schedule in which the first one produces."""
         write_roster(self.roster_file, self.relays, version=1, effective_height=0)
         for relay in self.relays:
             relay.start()
             relay.call("PUT", "/v1/schedule", build_schedule(self.relays[0].producer))
-        for relay in self.relays:
+        for relay in self.relays if is_ready_expected else ():
             relay.wait_until_ready()

@@ -1,7 +1,7 @@
 //! A file for `key import` survives the rewrite that marks it, or gets an error that is plain text.
 #![no_main]
 
-use witness_relay::keys::Interchange;
+use witness_relay::signer::Interchange;
 
 libfuzzer_sys::fuzz_target!(|text: &str| {
     match Interchange::parse_text(text) {

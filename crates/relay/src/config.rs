@@ -14,7 +14,9 @@ pub use crate::address::{Address, PeerAddress};
 use crate::data_directory::check_chain_marker;
 use crate::files::{get_parent_directory, parse_toml, read_text, read_toml};
 use crate::followers::check_gateway;
-use crate::keys::{read_identity_key_file, read_producer_key_files};
+use crate::keys::{
+    ProducerKey, read_identity_key_file, read_password_file, read_producer_key_files,
+};
 use crate::tokens::TokenMode;
 
 /// Each connection has buffers, and all of them must fit beside the memory cache.
@@ -33,6 +35,8 @@ pub struct Config {
     /// Only on a producer.
     #[serde(default)]
     pub producer_key_files: Vec<PathBuf>,
+    /// Has the password of every key file that is encrypted.
+    pub key_password_file: Option<PathBuf>,
     /// `None`: the signing record of each producer key is beside its file.
     pub signing_record_directory: Option<PathBuf>,
     pub signer: Option<RemoteSignerConfig>,
@@ -187,7 +191,7 @@ pub enum LogFormat {
 pub struct ConfigFiles {
     pub identity_key: SecretKey,
     /// In the order of [`Config::producer_key_files`].
-    pub producer_keys: Vec<SecretKey>,
+    pub producer_keys: Vec<ProducerKey>,
     pub roster: Option<Roster>,
     pub roster_authorities: Authorities,
     /// Why `roster_authorities` reject the signatures of `roster`, which must then not be applied.
@@ -225,6 +229,7 @@ impl Config {
             data_directory: "data".into(),
             identity_key_file: "identity.key".into(),
             producer_key_files: Vec::new(),
+            key_password_file: None,
             signing_record_directory: None,
             signer: None,
             network: NetworkConfig::default(),
@@ -260,6 +265,7 @@ impl Config {
                     .as_mut()
                     .map(|path| ("signing_record_directory", path)),
             )
+            .chain(config.key_password_file.as_mut().map(|path| ("key_password_file", path)))
             .chain(config.api.read_token_file.as_mut().map(|path| ("api.read_token_file", path)))
             .chain(config.network.roster_file.as_mut().map(|path| ("network.roster_file", path)));
         resolve_paths(path, named_paths)?;
@@ -271,9 +277,11 @@ impl Config {
     /// Reads and validates the keys, the roster and the data directory's chain. Changes nothing on disk.
     pub fn read_files(&self) -> Result<ConfigFiles> {
         check_chain_marker(&self.data_directory, &self.chain_id)?;
-        let identity_key = read_identity_key_file(&self.identity_key_file)?;
-        let producer_keys = read_producer_key_files(&self.producer_key_files)?;
-        let local_producers = producer_keys.iter().map(SecretKey::get_public_key);
+        let password =
+            read_password_file(self.key_password_file.as_deref()).context("key_password_file")?;
+        let identity_key = read_identity_key_file(&self.identity_key_file, password.as_ref())?;
+        let producer_keys = read_producer_key_files(&self.producer_key_files, password.as_ref())?;
+        let local_producers = producer_keys.iter().map(ProducerKey::get_public_key);
         let remote_producers = self.signer.iter().flat_map(|signer| signer.producers.clone());
         // A local copy of the signer's key would have a signing record of its own.
         if let Some(key) = find_duplicate(local_producers.chain(remote_producers)) {

@@ -9,7 +9,7 @@ use witness_commitment::{ChainId, PublicKey};
 use witness_relay::config::{Address, PeerAddress, read_roster_file};
 use witness_relay::files::create_file;
 use witness_relay::followers::check_gateway;
-use witness_relay::keys::{generate_identity_key_file, generate_key_file, read_key_file};
+use witness_relay::keys::{generate_identity_key_file, generate_key_file, read_public_key};
 use witness_relay::tokens::read_or_create_token_file;
 
 use super::connection::DEFAULT_CONFIG_FILE;
@@ -98,7 +98,7 @@ pub fn create_key(directory: &Path, name: &str) -> Result<PublicKey> {
         .with_context(|| format!("cannot create {}", directory.display()))?;
     let path = directory.join(format!("{name}.key"));
     let key = match name {
-        _ if path.exists() => read_key_file(&path),
+        _ if path.exists() => return read_public_key(&path, None),
         "producer" => generate_key_file(&path),
         _ => generate_identity_key_file(&path),
     }?;

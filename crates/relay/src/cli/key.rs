@@ -1,4 +1,4 @@
-//! `key generate`, `key show`, `key import` and `key export`.
+//! `key generate`, `key encrypt`, `key show`, `key import` and `key export`.
 
 use std::path::PathBuf;
 
@@ -6,9 +6,9 @@ use anyhow::Result;
 use witness_commitment::PublicKey;
 use witness_relay::Config;
 use witness_relay::keys::{
-    KeyConfig, RecordSummary, generate_key_file, generate_secp256k1_key_file, read_key_file,
+    Password, create_key_file, encrypt_key_file, generate_key, read_password_file, read_public_key,
 };
-use witness_relay::signer::SignerConfig;
+use witness_relay::signer::{KeyConfig, RecordSummary, SignerConfig};
 
 use super::connection::DEFAULT_CONFIG_FILE;
 use super::output::{format_table, print_line};
@@ -23,11 +23,28 @@ pub enum KeyCommand {
         /// Create a secp256k1 producer key instead of an Ed25519 key, and print its address
         #[arg(long)]
         secp256k1: bool,
+        /// Encrypt the key with the password in this file
+        #[arg(long, value_name = "FILE")]
+        password_file: Option<PathBuf>,
+    },
+    /// Replace a key file with its encryption, in the Web3 Secret Storage format. It keeps its signing record
+    Encrypt {
+        /// A key file that no relay or signer is using
+        file: PathBuf,
+        /// The file with the new password, on one line
+        #[arg(long, value_name = "FILE")]
+        password_file: PathBuf,
+        /// The file with the present password, if the key is already encrypted
+        #[arg(long, value_name = "FILE")]
+        old_password_file: Option<PathBuf>,
     },
     /// Print a key's public key
     Show {
         /// An identity or producer key file
         file: PathBuf,
+        /// Decrypt the key with the password in this file, which verifies both
+        #[arg(long, value_name = "FILE")]
+        password_file: Option<PathBuf>,
     },
     /// Create or update a producer key's signing record. The key must not be in use anywhere else
     Import {
@@ -66,17 +83,27 @@ pub struct KeyArguments {
 impl KeyArguments {
     fn load_config(&self) -> Result<KeyConfig> {
         Ok(match &self.signer_config {
-            Some(path) => SignerConfig::load(path)?.get_key_config(),
-            None => Config::load(&self.config)?.get_key_config(),
+            Some(path) => SignerConfig::load(path)?.read_keys()?.1,
+            None => Config::load(&self.config)?.read_key_config()?,
         })
     }
 }
 
 pub fn run_key_command(command: KeyCommand) -> Result<()> {
-    let key = match command {
-        KeyCommand::Generate { file, secp256k1: false } => generate_key_file(&file)?,
-        KeyCommand::Generate { file, secp256k1: true } => generate_secp256k1_key_file(&file)?,
-        KeyCommand::Show { file } => read_key_file(&file)?,
+    let public_key = match command {
+        KeyCommand::Generate { file, secp256k1, password_file } => {
+            let key = generate_key(secp256k1)?;
+            create_key_file(&file, &key, read_password_file(password_file.as_deref())?.as_ref())?;
+            key.get_public_key()
+        }
+        KeyCommand::Encrypt { file, password_file, old_password_file } => {
+            let old_password = read_password_file(old_password_file.as_deref())?;
+            encrypt_key_file(&file, old_password.as_ref(), &Password::read(&password_file)?)?
+                .get_public_key()
+        }
+        KeyCommand::Show { file, password_file } => {
+            read_public_key(&file, read_password_file(password_file.as_deref())?.as_ref())?
+        }
         KeyCommand::Import { file, min_height, key } => {
             let config = key.load_config()?;
             return print_summary(config.import_record(
@@ -93,7 +120,7 @@ pub fn run_key_command(command: KeyCommand) -> Result<()> {
             ));
         }
     };
-    print_line(key.get_public_key())
+    print_line(public_key)
 }
 
 fn print_summary(summary: RecordSummary) -> Result<()> {

@@ -57,7 +57,7 @@ enum Command {
     Config(node::ConfigCommand),
     /// Check whether this host is fit to run the relay, which may be stopped or running
     Doctor(doctor::DoctorArguments),
-    /// Create or show a key, or move its signing record
+    /// Create, encrypt or show a key, or move its signing record
     #[command(subcommand)]
     Key(key::KeyCommand),
     /// Hold producer keys in a separate process

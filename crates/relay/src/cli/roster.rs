@@ -8,7 +8,7 @@ use witness_commitment::ChainId;
 use witness_protocol::sign_roster;
 use witness_relay::config::read_roster_file;
 use witness_relay::files::create_file;
-use witness_relay::keys::read_key_file;
+use witness_relay::keys::{read_password_file, read_secret_key};
 
 use super::connection::ConnectionArguments;
 use super::output::print_line;
@@ -40,6 +40,9 @@ pub enum RosterCommand {
         /// The key file of one of network.roster_authorities
         #[arg(long, value_name = "FILE")]
         key: PathBuf,
+        /// The file with the password of an encrypted key
+        #[arg(long, value_name = "FILE")]
+        password_file: Option<PathBuf>,
         /// The chain_id of the relays that are to accept the roster
         #[arg(long, value_name = "ID")]
         chain_id: ChainId,
@@ -69,8 +72,10 @@ pub async fn run_roster_command(command: RosterCommand) -> Result<()> {
         RosterCommand::Diff { previous, next } => {
             print_line(format_diff(&read_roster_file(&previous)?, &read_roster_file(&next)?))
         }
-        RosterCommand::Sign { file, previous, key: key_file, chain_id, output } => {
-            let (mut roster, key) = (read_roster_file(&file)?, read_key_file(&key_file)?);
+        RosterCommand::Sign { file, previous, key: key_file, password_file, chain_id, output } => {
+            let mut roster = read_roster_file(&file)?;
+let password = read_password_file(password_file.as_deref())?;
+let key = read_secret_key(&key_file, password.as_ref())?;
             ensure!(
                 key.get_public_key().get_address().is_none(),
                 "{} is a secp256k1 key: expected an Ed25519 key",

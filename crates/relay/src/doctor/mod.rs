@@ -78,7 +78,8 @@ impl<'a> Doctor<'a> {
         let (config, settings) = (self.config, self.get_settings());
         let mut findings = check_host(config, &self.endpoint);
         findings.extend(settings.check_settings());
-        let mut warnings = config.get_key_config().list_missing_records()?;
+        let mut warnings =
+            config.get_key_config(&self.files.producer_keys).list_missing_records()?;
         warnings
             .extend(config.describe_retention(&settings.identity, settings.latest_roster)?.warning);
         findings.extend(warnings.iter().map(|it| Check::Configuration.report(Warning, it)));

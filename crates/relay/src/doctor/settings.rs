@@ -17,6 +17,7 @@ use super::workload::{FRAMING_FACTOR, LARGEST_WITNESS_MIB};
 use super::{Check, Finding};
 use crate::config::{Config, NetworkConfig};
 use crate::followers::list_roster_warnings;
+use crate::keys::KeyFile;
 use crate::sockets::{is_covering, probe_address};
 
 /// The share of the deadline in which a producer must send its first copy. The rest is for the
@@ -111,10 +112,13 @@ impl NodeSettings<'_> {
 /// Checks `config`, the permissions of the secrets that it names, the kernel and the process's limits.
 pub(crate) fn check_host(config: &Config, endpoint: &Endpoint) -> Vec<Finding> {
     let secret_files = [&config.identity_key_file, &config.api.token_file];
-    let mut warnings: Vec<_> = (secret_files.into_iter().chain(&config.producer_key_files))
-        .filter(|path| path.metadata().is_ok_and(|file| file.permissions().mode() & 0o004 != 0))
-        .map(|path| format!("{} is world-readable: run `chmod o-r` on it", path.display()))
-        .collect();
+    let key_files = (config.producer_key_files.iter())
+        .filter(|path| !matches!(KeyFile::read(path), Ok(KeyFile::Web3Signer(_))));
+    let mut warnings: Vec<_> =
+        (secret_files.into_iter().chain(key_files).chain(&config.key_password_file))
+            .filter(|path| path.metadata().is_ok_and(|file| file.permissions().mode() & 0o004 != 0))
+            .map(|path| format!("{} is world-readable: run `chmod o-r` on it", path.display()))
+            .collect();
     let mut identities_by_address = BTreeMap::new();
     for peer in config.network.peers.iter().chain(&config.network.upstream_peers) {
         let (identity, address) = (peer.identity, peer.address.as_str());

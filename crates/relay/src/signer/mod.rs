@@ -1,4 +1,4 @@
-//! The producer keys of a relay: in its own files, or in a signer process on another host.
+//! The producer keys of a relay: with its own signing records, or in a signer process on another host.
 
 mod client;
 mod config;
@@ -20,6 +20,7 @@ pub use self::server::run_signer;
 use crate::Config;
 use crate::panics::{spawn_blocking, spawn_task};
 use crate::storage::FLUSH_TIMEOUT;
+pub use crate::storage::{Interchange, KeyConfig, RecordSummary};
 use crate::storage::{SignError, SigningRecords};
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
@@ -27,6 +28,7 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// Starts tasks on the current runtime that refresh each record, also outside its key's turns.
 fn start_record_refresh(records: &SigningRecords) {
     for record in records.clone().into_values() {
+        record.probe_key().map(spawn_task);
         spawn_task(async move {
             loop {
                 tokio::time::sleep(REFRESH_INTERVAL).await;
@@ -64,8 +66,11 @@ impl Signer {
     ) -> Result<VerifiedAnnouncement, SignError> {
         match self {
             Self::Local(record) => {
-                let sign = move || record.sign_commitment(commitment, finalized_height, is_repeat);
-                spawn_blocking(sign).await.expect("signing panicked")
+                let writer = record.clone();
+                let write =
+                    move || writer.record_commitment(commitment, finalized_height, is_repeat);
+                let recorded = spawn_blocking(write).await.expect("recording panicked");
+                record.sign_commitment(recorded?).await
             }
             Self::Remote(client) => {
                 client.sign_commitment(commitment, finalized_height, is_repeat).await

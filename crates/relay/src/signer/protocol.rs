@@ -68,7 +68,7 @@ pub(super) enum Reply {
     MayHaveSigned(bool),
     /// A block that the key signed with another record.
     Unrecorded(Option<BlockId>),
-    /// Nothing was signed, for this reason.
+    /// No signature is returned, for this reason.
     Refused(String),
 }
 

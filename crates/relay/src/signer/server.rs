@@ -17,7 +17,6 @@ use witness_transport::{SocketPool, Source, accept_stream, get_pool_capacity, wa
 
 use super::protocol::{Call, Reply, Request, build_tls, read_message, write_message};
 use super::{Signer, SignerConfig, flush_records, start_record_refresh};
-use crate::keys::read_identity_key_file;
 use crate::logging::flush_log;
 use crate::panics::{spawn_blocking, spawn_task};
 use crate::sockets::listen_on;
@@ -53,14 +52,14 @@ async fn serve_relays(config: SignerConfig) -> Result<()> {
     for ignored in [libc::SIGHUP, libc::SIGXFSZ, libc::SIGUSR1, libc::SIGUSR2] {
         drop(signal(SignalKind::from_raw(ignored))?);
     }
-    let identity_key = read_identity_key_file(&config.identity_key_file)?;
-    let key_config = config.get_key_config();
+    let opened_config = config.clone();
     let opening = spawn_blocking(move || {
+        let (identity_key, key_config) = opened_config.read_keys()?;
         key_config.check_records()?;
-        key_config.open_records()
+        anyhow::Ok((identity_key, key_config.open_records()?))
     });
-    let records = tokio::select! {
-        records = opening => records??,
+    let (identity_key, records) = tokio::select! {
+        opened = opening => opened??,
         _ = terminate.recv() => return Ok(()),
         _ = interrupt.recv() => return Ok(()),
     };

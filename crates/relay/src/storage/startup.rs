@@ -17,6 +17,7 @@ use super::{KeyConfig, RecordQueue, RecordStore, SigningRecords};
 use crate::config::{Config, ConfigFiles, StorageConfig};
 use crate::data_directory::{format_chain_digest, write_chain_marker};
 use crate::files::{check_writable_directory, has_other_lock};
+use crate::keys::{ProducerKey, read_password_file, read_producer_key_files};
 
 pub(crate) struct Storage {
     pub(crate) record_store: RecordStore,
@@ -28,7 +29,7 @@ pub(crate) struct Storage {
 
 impl Storage {
     pub(crate) fn open(config: &Config, files: &ConfigFiles) -> Result<Self> {
-        let key_config = config.get_key_config();
+        let key_config = config.get_key_config(&files.producer_keys);
         // A refusal must precede the conversion of any store, so that the earlier release still starts.
         let record_paths = Vec::from_iter(key_config.check_records()?.into_iter().map(|it| it.0));
         let start_marker = config.get_start_marker();
@@ -105,7 +106,7 @@ impl Config {
             .with_context(|| format!("cannot open {}", body_directory.display()))?;
         files.check_roster(&stored.rosters)?;
         check_copy(&self.data_directory.join(FILE_NAME)).context("data_directory")?;
-        for (path, _) in self.get_key_config().check_records()? {
+        for (path, _) in self.get_key_config(&files.producer_keys).check_records()? {
             check_copy(&path)?;
         }
         Ok(stored)
@@ -117,11 +118,18 @@ impl Config {
         file.and_then(|file| has_other_lock(&file, 0, 0)).unwrap_or(false)
     }
 
-    /// Returns the settings that locate the producer keys and their signing records.
-    pub fn get_key_config(&self) -> KeyConfig {
+    /// Reads the producer keys, for a command that changes their signing records.
+    pub fn read_key_config(&self) -> Result<KeyConfig> {
+        let password =
+            read_password_file(self.key_password_file.as_deref()).context("key_password_file")?;
+        Ok(self
+            .get_key_config(&read_producer_key_files(&self.producer_key_files, password.as_ref())?))
+    }
+
+    pub(crate) fn get_key_config(&self, keys: &[ProducerKey]) -> KeyConfig {
         KeyConfig {
             chain_id: self.chain_id.clone(),
-            key_files: self.producer_key_files.clone(),
+            keys: keys.to_vec(),
             record_directory: self.signing_record_directory.clone(),
             is_signer: false,
         }

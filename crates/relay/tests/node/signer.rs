@@ -43,6 +43,7 @@ impl TestSigner {
             listen_address: address.address,
             identity_key_file: "identity.key".into(),
             producer_key_files: vec!["producer.key".into()],
+            key_password_file: None,
             signing_record_directory: None,
             relays: relays.iter().map(|node| node.identity).collect(),
             log: Default::default(),

@@ -17,14 +17,14 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use serde::Deserialize;
 use tracing::warn;
-use witness_commitment::{PublicKey, SecretKey};
+use witness_commitment::PublicKey;
 
 use super::file::is_active;
 use super::paths::RecordPaths;
 use super::state::{ACTIVE_KEY, SignedState, format_header_key};
 use crate::data_directory::format_chain_digest;
 use crate::files::{check_writable_directory, get_parent_directory};
-use crate::keys::read_key_file;
+use crate::keys::read_public_key;
 use crate::storage::database::{Database, DatabaseError, FORMAT_VERSION, inspect_file};
 use crate::storage::record_store::decode_row;
 
@@ -98,7 +98,7 @@ impl Migration {
         };
         for path in &nearby_paths {
             let error = merge_file(&mut migration, path).err();
-            errors.extend(error.filter(|_| !is_named_for_other_key(path, paths.producer)));
+            errors.extend(error.filter(|_| !is_named_for_other_key(path, paths)));
         }
         for (generation, path) in locations.into_iter().flatten() {
             // After a move the former path may be inaccessible.
@@ -226,13 +226,15 @@ fn list_records(directory: &Path, extension: &str) -> Result<Vec<PathBuf>> {
 }
 
 /// Returns whether `record` is named after another public key, or after the file of another key.
-fn is_named_for_other_key(record: &Path, producer: PublicKey) -> bool {
+fn is_named_for_other_key(record: &Path, paths: &RecordPaths) -> bool {
     let key_file = record.with_extension("").with_extension("");
     match key_file.file_name().and_then(|name| name.to_str()?.parse::<PublicKey>().ok()) {
-        Some(named_producer) => named_producer != producer,
+        Some(named_producer) => named_producer != paths.producer,
         None => {
-            let is_own = |key: SecretKey| key.get_public_key() == producer;
-            key_file.is_file() && !read_key_file(&key_file).is_ok_and(is_own)
+            // An encrypted file need not state its key.
+            let is_own = resolve_links(key_file.clone()) == paths.key_file
+                || read_public_key(&key_file, None).is_ok_and(|key| key == paths.producer);
+            key_file.is_file() && !is_own
         }
     }
 }

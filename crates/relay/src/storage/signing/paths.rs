@@ -4,17 +4,17 @@ use std::fs::{self, File};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use witness_commitment::{ChainId, PublicKey, SecretKey};
+use witness_commitment::{ChainId, PublicKey};
 
 use crate::data_directory::format_chain_digest;
 use crate::files::{has_other_lock, is_unsupported, lock_bytes_shared};
-use crate::keys::read_producer_key_files;
+use crate::keys::ProducerKey;
 
-/// The settings for producer keys that a relay and a signer have in common.
+/// The producer keys of a relay or a signer, and the settings that locate their signing records.
 #[derive(Clone)]
 pub struct KeyConfig {
     pub(crate) chain_id: ChainId,
-    pub(crate) key_files: Vec<PathBuf>,
+    pub(crate) keys: Vec<ProducerKey>,
     pub(crate) record_directory: Option<PathBuf>,
     pub(crate) is_signer: bool,
 }
@@ -31,11 +31,10 @@ pub(super) struct RecordPaths {
 }
 
 impl KeyConfig {
-    /// Reads each key. Its record is in `record_directory`, or else beside the resolved key file.
-    pub(super) fn resolve_keys(&self) -> Result<Vec<(RecordPaths, SecretKey)>> {
-        let keys = self.key_files.iter().zip(read_producer_key_files(&self.key_files)?);
-        let resolved = keys.map(|(path, key)| {
-            let producer = key.get_public_key();
+    /// Each key's record is in `record_directory`, or else beside the resolved key file.
+    pub(super) fn resolve_keys(&self) -> Result<Vec<(RecordPaths, ProducerKey)>> {
+        let resolved = self.keys.iter().map(|key| {
+            let (path, producer) = (&key.path, key.get_public_key());
             let key_file = fs::canonicalize(path)
                 .with_context(|| format!("cannot resolve {}", path.display()))?;
             let record = (self.record_directory.as_ref())
@@ -44,7 +43,10 @@ impl KeyConfig {
             // A new file is renamed over the record, which would replace a link to it.
             let record = fs::canonicalize(&record).unwrap_or(record);
             let (config, configured_key_file) = (self.clone(), path.clone());
-            Ok((RecordPaths { config, producer, configured_key_file, key_file, record }, key))
+            Ok((
+                RecordPaths { config, producer, configured_key_file, key_file, record },
+                key.clone(),
+            ))
         });
         resolved.collect()
     }

@@ -1,4 +1,4 @@
-//! A producer key in use. Each signature is durable in the key's record before it is returned.
+//! A producer key in use. Each commitment is durable in the key's record before it is signed.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -8,14 +8,13 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use parking_lot::Mutex;
 use tracing::{error, info};
-use witness_commitment::{
-    Announcement, Commitment, Hash, PublicKey, SecretKey, VerifiedAnnouncement,
-};
+use witness_commitment::{Announcement, Commitment, Hash, PublicKey, VerifiedAnnouncement};
 use witness_protocol::BlockId;
 
 use super::file::{Plan, RecordFile};
 use super::paths::{KeyConfig, RecordPaths};
 use super::state::{Entry, SignedState};
+use crate::keys::{KeySource, ProducerKey};
 use crate::storage::DISK_ADVICE;
 use crate::storage::database::FileStamp;
 
@@ -33,7 +32,7 @@ pub(crate) enum SignError {
     Closed(u64),
     #[error("cannot write the signing record: {0}")]
     Storage(String),
-    /// The key has no record, or its signer process does not respond.
+    /// The key has no record, or its signer process or Web3Signer returns no signature.
     #[error("{0}")]
     Unavailable(String),
 }
@@ -52,10 +51,10 @@ impl KeyConfig {
 
     /// Call [`Self::check_records`] first, so that an error does not follow the conversion of a record.
     pub(crate) fn open_records(&self) -> Result<SigningRecords> {
-        let open_record = |(paths, secret_key)| {
+        let open_record = |(paths, key)| {
             let (file, health) = (Mutex::new(Err(None)), Mutex::default());
             let state = Mutex::new(Err(String::new()));
-            let record = SigningRecord { secret_key, paths, file, state, health };
+            let record = SigningRecord { key, paths, file, state, health };
             record.open_file(&mut record.file.lock())?;
             Ok((record.paths.producer, Arc::new(record)))
         };
@@ -67,8 +66,12 @@ impl KeyConfig {
 /// record, so that `key import` needs no restart.
 type FileState = Result<RecordFile, Option<FileStamp>>;
 
+/// A commitment that is durable in its key's record. No other can be signed.
+#[derive(Debug, PartialEq)]
+pub(crate) struct RecordedCommitment(Commitment);
+
 pub(crate) struct SigningRecord {
-    secret_key: SecretKey,
+    key: ProducerKey,
     paths: RecordPaths,
     /// Held from the check to the end of the commit.
     file: Mutex<FileState>,
@@ -106,13 +109,15 @@ impl SigningRecord {
     }
 
     /// Returns the recorded commitments for which `is_selected` holds, each signed again.
+    /// A start does not wait for Web3Signer, so such a key returns none.
     pub(crate) fn list_announcements(
         &self,
         is_selected: impl Fn(&Commitment) -> bool,
     ) -> Vec<Announcement> {
+        let KeySource::Local(key) = &self.key.source else { return Vec::new() };
         let announcements = self.read_state(|state| {
             let selected = state.entries.values().filter(|entry| is_selected(&entry.commitment));
-            selected.map(|entry| *self.sign(entry.commitment)).collect()
+            selected.map(|entry| *entry.commitment.sign(&self.paths.config.chain_id, key)).collect()
         });
         announcements.unwrap_or_default()
     }
@@ -139,7 +144,10 @@ impl SigningRecord {
         let cause = match (health.pending, &health.last_error) {
             (Some((_, at)), _) if at.elapsed() > STALL_TIMEOUT => "the disk has stalled",
             (_, Some(error)) => error,
-            _ => return closed_height.map_err(|error| error.to_string()),
+            _ => {
+                let closed_height = closed_height.map_err(|error| error.to_string())?;
+                return self.key.get_error().map_or(Ok(closed_height), Err);
+            }
         };
         let path = self.paths.record.display();
         Err(format!("cannot write the signing record {path}: {cause}: {DISK_ADVICE}"))
@@ -172,15 +180,21 @@ impl SigningRecord {
         result.map_err(SignError::Storage)
     }
 
-    /// Records `commitment` durably and then signs it. Signing the same one again is allowed.
+    /// Returns a task that keeps the state of a remote key current.
+    pub(crate) fn probe_key(&self) -> Option<impl Future<Output = ()> + use<>> {
+        let KeySource::Web3Signer(client) = &self.key.source else { return None };
+        Some(client.clone().probe_server())
+    }
+
+    /// Records `commitment` durably, and so permits its signature. Recording the same one again is allowed.
     /// `finalized_height` only permits pruning. `is_repeat` says that the caller knows an earlier
     /// signature of `commitment`.
-    pub(crate) fn sign_commitment(
+    pub(crate) fn record_commitment(
         &self,
         commitment: Commitment,
         finalized_height: Option<u64>,
         is_repeat: bool,
-    ) -> Result<VerifiedAnnouncement, SignError> {
+    ) -> Result<RecordedCommitment, SignError> {
         let block = BlockId::from(&commitment);
         let mut file = self.file.lock();
         self.refresh_file(&mut file)?;
@@ -207,11 +221,16 @@ impl SigningRecord {
             result?;
             state.as_mut().expect("a record stays open").apply_update(update);
         }
-        Ok(self.sign(commitment))
+        Ok(RecordedCommitment(commitment))
     }
 
-    fn sign(&self, commitment: Commitment) -> VerifiedAnnouncement {
-        commitment.sign(&self.paths.config.chain_id, &self.secret_key)
+    /// After an error the commitment stays on record, because the key may have signed it.
+    pub(crate) async fn sign_commitment(
+        &self,
+        RecordedCommitment(commitment): RecordedCommitment,
+    ) -> Result<VerifiedAnnouncement, SignError> {
+        let result = self.key.sign_commitment(commitment, &self.paths.config.chain_id).await;
+        result.map_err(SignError::Unavailable)
     }
 }
 

@@ -1,7 +1,9 @@
 use std::path::Path;
 
+use witness_commitment::SecretKey;
+
 use super::*;
-use crate::keys::write_key_file;
+use crate::keys::{read_producer_key_files, write_key_file};
 use crate::storage::signing::state::RETAINED_ENTRY_COUNT;
 
 fn build_config(directory: &Path, chain_id: &str) -> KeyConfig {
@@ -9,8 +11,13 @@ fn build_config(directory: &Path, chain_id: &str) -> KeyConfig {
     if !key_file.exists() {
         write_key_file(&key_file, &SecretKey::from_bytes([1; 32])).unwrap();
     }
-    let (chain_id, key_files) = (chain_id.parse().unwrap(), vec![key_file]);
-    KeyConfig { chain_id, key_files, record_directory: None, is_signer: false }
+    let keys = read_producer_key_files(&[key_file], None).unwrap();
+    KeyConfig {
+        chain_id: chain_id.parse().unwrap(),
+        keys,
+        record_directory: None,
+        is_signer: false,
+    }
 }
 
 fn open_record(directory: &Path, chain_id: &str) -> Arc<SigningRecord> {
@@ -32,7 +39,7 @@ fn refuses_a_second_root_after_reopening() {
     let directory = tempfile::tempdir().unwrap();
     let sign = |chain_id, root_byte| {
         let record = open_record(directory.path(), chain_id);
-        record.sign_commitment(build_commitment(5, root_byte), None, false)
+        record.record_commitment(build_commitment(5, root_byte), None, false)
     };
     let first = sign("a", 1).unwrap();
     assert!(matches!(sign("a", 2), Err(SignError::Conflict(Hash([1, ..])))));
@@ -47,13 +54,13 @@ fn refuses_a_second_root_after_reopening() {
 fn refuses_a_second_root_at_a_final_height_although_the_node_has_lost_its_finality() {
     let directory = tempfile::tempdir().unwrap();
     let record = open_record(directory.path(), "a");
-    record.sign_commitment(build_commitment(5, 1), None, false).unwrap();
-    record.sign_commitment(build_commitment(6, 1), Some(5), false).unwrap();
+    record.record_commitment(build_commitment(5, 1), None, false).unwrap();
+    record.record_commitment(build_commitment(6, 1), Some(5), false).unwrap();
     drop(record);
     let record = open_record(directory.path(), "a");
-    let result = record.sign_commitment(build_commitment(5, 2), None, false);
+    let result = record.record_commitment(build_commitment(5, 2), None, false);
     assert!(matches!(result, Err(SignError::Conflict(_))));
-    record.sign_commitment(build_commitment(4, 2), None, false).unwrap();
+    record.record_commitment(build_commitment(4, 2), None, false).unwrap();
 }
 
 #[test]
@@ -69,7 +76,9 @@ fn bounds_final_entries_and_refuses_their_heights_also_after_an_import_and_a_mov
     file.store_state(&state, true).unwrap();
     drop(file);
     let record = open_record(directory.path(), "a");
-    record.sign_commitment(build_commitment(last_height, 1), Some(last_height - 1), false).unwrap();
+    record
+        .record_commitment(build_commitment(last_height, 1), Some(last_height - 1), false)
+        .unwrap();
     drop(record);
 
     config.import_record(None, None, Some(0)).unwrap();
@@ -78,7 +87,8 @@ fn bounds_final_entries_and_refuses_their_heights_also_after_an_import_and_a_mov
     let summary = build_config(target.path(), "a").import_record(None, Some(&export_file), None);
     assert_eq!(summary.unwrap().block_count, RETAINED_ENTRY_COUNT);
     let record = open_record(target.path(), "a");
-    let sign_other_root = |height| record.sign_commitment(build_commitment(height, 2), None, false);
+    let sign_other_root =
+        |height| record.record_commitment(build_commitment(height, 2), None, false);
     assert!(matches!(sign_other_root(10), Err(SignError::Closed(10))));
     assert!(matches!(sign_other_root(11), Err(SignError::Conflict(_))));
     assert!(record.may_have_signed((&build_commitment(10, 1)).into()));
@@ -104,7 +114,7 @@ fn a_move_keeps_min_height() {
     config.export_record(None, &export_file).unwrap();
     build_config(target.path(), "a").import_record(None, Some(&export_file), None).unwrap();
     let record = open_record(target.path(), "a");
-    let sign = |height| record.sign_commitment(build_commitment(height, 1), None, false);
+    let sign = |height| record.record_commitment(build_commitment(height, 1), None, false);
     assert!(matches!(sign(99), Err(SignError::Closed(99))));
     sign(100).unwrap();
 }

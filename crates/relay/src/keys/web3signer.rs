@@ -1,0 +1,235 @@
+//! A secp256k1 key that stays in Web3Signer's `eth1` mode. Its key file only says where it is.
+//!
+//! `POST /api/v1/eth1/sign/PUBLIC_KEY` signs the Keccak-256 hash of `data`, without a prefix, and returns
+//! `r`, a low `s` and `v` (27 or 28). It signs anything, so the signing record stays with this process.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::header::{ACCEPT, CONTENT_TYPE};
+use hyper::{Method, Request, StatusCode, Uri};
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::TokioExecutor;
+use parking_lot::Mutex;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{ClientConfig, RootCertStore};
+use serde::Deserialize;
+use sha3::{Digest, Keccak256};
+use tracing::{info, warn};
+use witness_commitment::{
+    Announcement, ChainId, Commitment, PublicKey, Signature, VerifiedAnnouncement,
+};
+
+use crate::files::{get_parent_directory, parse_toml, read_text};
+
+/// The table by which a key file is recognized.
+pub(super) const TABLE_HEADER: &str = "[web3signer]";
+
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// For each call. A relay waits 3 s for its signer, and so learns the cause.
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// About 30,000 public keys.
+const RESPONSE_BYTES_MAX: usize = 4 << 20;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Document {
+    web3signer: Settings,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Settings {
+    url: String,
+    address: PublicKey,
+    ca_file: Option<PathBuf>,
+    /// A certificate chain and its private key.
+    client_certificate_file: Option<PathBuf>,
+}
+
+/// A client for one key.
+pub struct Web3Signer {
+    pub(super) address: PublicKey,
+    /// Without a trailing slash.
+    url: String,
+    client: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    /// The public key in hexadecimal, once the server has listed it.
+    identifier: Mutex<Option<String>>,
+    last_error: Mutex<Option<String>>,
+}
+
+impl Web3Signer {
+    /// Parses the `text` of the key file `path`, and reads its certificates. It does not connect.
+    pub(super) fn parse_text(path: &Path, text: &str) -> Result<Self> {
+        let Document { web3signer: settings } = parse_toml(path, text)?;
+        let client = settings.build_client(get_parent_directory(path));
+        Ok(Self {
+            client: client.with_context(|| path.display().to_string())?,
+            address: settings.address,
+            url: settings.url.trim_end_matches('/').to_owned(),
+            identifier: Mutex::default(),
+            last_error: Mutex::new(Some("Web3Signer has not replied yet".to_owned())),
+        })
+    }
+
+    /// Returns why the latest probe failed.
+    pub(super) fn get_error(&self) -> Option<String> {
+        self.last_error.lock().clone()
+    }
+
+    /// Checks that the server has the key, and so keeps a connection open, for as long as the runtime runs.
+    pub(crate) async fn probe_server(self: Arc<Self>) {
+        loop {
+            let error = self.fetch_identifier().await.err().map(|it| self.describe_error(&it));
+            if std::mem::replace(&mut *self.last_error.lock(), error.clone()) != error {
+                match error {
+                    Some(error) => warn!("{error}"),
+                    None => info!(producer = %self.address, "Web3Signer is ready"),
+                }
+            }
+            tokio::time::sleep(PROBE_INTERVAL).await;
+        }
+    }
+
+    /// Returns only a signature that verifies. The error is a message for the operator.
+    pub(super) async fn sign_commitment(
+        &self,
+        commitment: Commitment,
+        chain_id: &ChainId,
+    ) -> Result<VerifiedAnnouncement, String> {
+        let steps = async {
+            let known_identifier = self.identifier.lock().clone();
+            let identifier = match known_identifier {
+                Some(identifier) => identifier,
+                None => self.fetch_identifier().await?,
+            };
+            let data = hex::encode(commitment.encode_signed_message(chain_id));
+            let (path, body) =
+                (format!("sign/0x{identifier}"), format!(r#"{{"data":"0x{data}"}}"#));
+            let signature = parse_signature(&self.send_request(Method::POST, &path, body).await?)
+                .context("its response is not r, s and v in hexadecimal")?;
+            Announcement { commitment, signature }
+                .verify(chain_id)
+                .context("its signature is invalid")
+        };
+        steps.await.map_err(|error| self.describe_error(&error))
+    }
+
+    async fn fetch_identifier(&self) -> Result<String> {
+        let body = self.send_request(Method::GET, "publicKeys", String::new()).await?;
+        let keys: Vec<String> =
+            serde_json::from_slice(&body).ok().context("its response is not a list of keys")?;
+        let key = (keys.iter().filter_map(|key| decode_hex::<64>(key.as_bytes())))
+            .find(|key| Some(&Keccak256::digest(key)[12..]) == self.address.get_address())
+            .context("it has no key with that address")?;
+        Ok(self.identifier.lock().insert(hex::encode(key)).clone())
+    }
+
+    /// Returns the body of a 200. An error never quotes the response.
+    async fn send_request(&self, method: Method, path: &str, body: String) -> Result<Bytes> {
+        let request = Request::builder()
+            .method(method)
+            .uri(format!("{}/api/v1/eth1/{path}", self.url))
+            .header(CONTENT_TYPE, "application/json")
+            .header(ACCEPT, "*/*")
+            .body(Full::from(body))?;
+        let steps = async {
+            let response = self.client.request(request).await?;
+            match response.status() {
+                StatusCode::OK => {}
+                StatusCode::FORBIDDEN => {
+                    bail!("HTTP 403: add the host to its --http-host-allowlist")
+                }
+                StatusCode::NOT_FOUND => {
+                    bail!("HTTP 404: it lacks the key, or is not in eth1 mode")
+                }
+                status => bail!("HTTP {}", status.as_u16()),
+            }
+            let body = Limited::new(response.into_body(), RESPONSE_BYTES_MAX).collect().await;
+            Ok(body.map_err(|error| anyhow!(error))?.to_bytes())
+        };
+        let result = tokio::time::timeout(CALL_TIMEOUT, steps).await;
+        result.map_err(|_| anyhow!("no response within {CALL_TIMEOUT:?}"))?
+    }
+
+    fn describe_error(&self, error: &anyhow::Error) -> String {
+        let Self { address, url, .. } = self;
+        format!("cannot use the key {address} in Web3Signer at {url}: {error:#}")
+            .replace(char::is_control, " ")
+    }
+}
+
+impl Settings {
+    fn build_client(
+        &self,
+        directory: &Path,
+    ) -> Result<Client<HttpsConnector<HttpConnector>, Full<Bytes>>> {
+        // Neither error quotes its value, which may be a secret.
+        ensure!(self.address.get_address().is_some(), "address: expected 40 hexadecimal digits");
+        let uri = self.url.parse::<Uri>().ok().filter(|_| !self.url.contains(['@', '?', '#']));
+        match uri.as_ref().and_then(Uri::scheme_str) {
+            Some("https") => ensure!(self.ca_file.is_some(), "an https url needs ca_file"),
+            Some("http") => ensure!(
+                self.ca_file.is_none() && self.client_certificate_file.is_none(),
+                "ca_file and client_certificate_file need an https url"
+            ),
+            _ => {
+                bail!("url: expected http://HOST:PORT or https://HOST:PORT, and optionally a path")
+            }
+        }
+        let mut roots = RootCertStore::empty();
+        if let Some(path) = &self.ca_file {
+            let certificates =
+                read_text(&directory.join(path)).and_then(|it| parse_certificates(&it));
+            for certificate in certificates.context("ca_file")? {
+                roots.add(certificate).context("ca_file")?;
+            }
+        }
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let builder = ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(roots);
+        let tls_config = match &self.client_certificate_file {
+            None => builder.with_no_client_auth(),
+            Some(path) => read_text(&directory.join(path))
+                .and_then(|text| {
+                    let key = PrivateKeyDer::from_pem_slice(text.as_bytes()).ok();
+                    let key = key.context("expected an unencrypted private key in PEM")?;
+                    Ok(builder.with_client_auth_cert(parse_certificates(&text)?, key)?)
+                })
+                .context("client_certificate_file")?,
+        };
+        let mut tcp_connector = HttpConnector::new();
+        tcp_connector.set_nodelay(true);
+        tcp_connector.enforce_http(false);
+        let connector = HttpsConnectorBuilder::new().with_tls_config(tls_config).https_or_http();
+        let connector = connector.enable_http1().wrap_connector(tcp_connector);
+        Ok(Client::builder(TokioExecutor::new()).build(connector))
+    }
+}
+
+fn parse_certificates(text: &str) -> Result<Vec<CertificateDer<'static>>> {
+    let certificates =
+        CertificateDer::pem_slice_iter(text.as_bytes()).collect::<Result<Vec<_>, _>>();
+    certificates.ok().filter(|it| !it.is_empty()).context("expected certificates in PEM")
+}
+
+fn decode_hex<const LEN: usize>(text: &[u8]) -> Option<[u8; LEN]> {
+    let mut bytes = [0; LEN];
+    hex::decode_to_slice(text.trim_ascii().strip_prefix(b"0x")?, &mut bytes).ok()?;
+    Some(bytes)
+}
+
+/// Moves the parity in `v` to the top bit of `s` (EIP-2098).
+fn parse_signature(body: &[u8]) -> Option<Signature> {
+    let [mut signature @ .., v @ (27 | 28)] = decode_hex::<65>(body)? else { return None };
+    signature[32] |= (v - 27) << 7;
+    Some(Signature(signature))
+}
