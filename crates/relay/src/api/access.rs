@@ -44,6 +44,10 @@ const READER_JSON_BYTES_MAX: usize = 32 << 20;
 /// Readers' handlers pause for this multiple of the time for which they have held the API's thread.
 const READER_PAUSE_FACTOR: u32 = 9;
 const HANDLER_DURATION_MAX: Duration = Duration::from_millis(200);
+/// Readers get 512 MiB/s of witnesses in batches of 256 KiB, which is a fraction of the thread's rate.
+const READER_BATCH_INTERVAL: Duration = Duration::from_micros(488);
+/// Covers the timer's resolution of 1 ms.
+const READER_BURST: Duration = Duration::from_millis(2);
 
 /// The rights of a request. Each request with a token has it as an extension.
 #[derive(Clone, Copy, PartialEq)]
@@ -99,6 +103,7 @@ pub(super) struct ReaderLimits {
     /// The lock is fair, and its holder runs the next handler.
     queue: tokio::sync::Mutex<()>,
     resume_at: Mutex<Instant>,
+    next_batch_at: Mutex<Instant>,
     /// Taken before a disk read slot, so that readers never hold both.
     pub(super) disk_read_slot: Arc<Semaphore>,
 }
@@ -110,6 +115,7 @@ impl Default for ReaderLimits {
             json_bytes: Arc::new(Semaphore::new(READER_JSON_BYTES_MAX)),
             queue: Default::default(),
             resume_at: Mutex::new(Instant::now()),
+            next_batch_at: Mutex::new(Instant::now()),
             disk_read_slot: Arc::new(Semaphore::new(1)),
         }
     }
@@ -162,6 +168,20 @@ impl ReaderLimits {
             return ApiError::new(Cause::TooManyReads, message).into_response();
         };
         Response::from_parts(head, Body::from(Bytes::from_owner(ReservedBytes { bytes, _permit })))
+    }
+
+    /// Call this before each batch of a reader's witness response.
+    pub(super) async fn pace_batch(&self) {
+        let now = Instant::now();
+        let send_at = {
+            let mut next_batch_at = self.next_batch_at.lock();
+            let send_at = (*next_batch_at).max(now - READER_BURST);
+            *next_batch_at = send_at + READER_BATCH_INTERVAL;
+            send_at
+        };
+        if send_at > now {
+            sleep_until(send_at).await;
+        }
     }
 
     async fn run_throttled<T>(&self, handler: impl Future<Output = T>) -> T {

@@ -27,13 +27,16 @@ pub(super) fn is_newest_block(node: &RelayNode, block: BlockId) -> bool {
 }
 
 impl Api {
-    /// Call this before each batch of a response. It sleeps at most once, so no read starves.
+    /// Call this before each batch of a response. Each sleep is bounded, so no read starves.
     pub(super) async fn apply_read_priority(
         &self,
         access: Access,
         block: BlockId,
         next_index: u32,
     ) {
+        if access == Access::ReadOnly {
+            self.reader_limits.pace_batch().await;
+        }
         let (is_newest, has_backlog) = self.relay.engine.query_node(|node| {
             let ahead = node.read_chunks(block, next_index + BACKLOG_CHUNKS, 1);
             (is_newest_block(node, block), matches!(ahead, ReadResult::Chunks(_)))
