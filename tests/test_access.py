@@ -3,11 +3,15 @@
 import os
 import random
 import re
+import shutil
 import signal
 import socket
 import subprocess
+import tempfile
 from contextlib import ExitStack, closing
 from http.client import HTTPConnection
+from pathlib import Path
+from typing import Any
 
 import pytest
 from driver import LANGUAGES, Driver
@@ -19,6 +23,7 @@ from relay import (
     Response,
     build_header,
     format_block,
+    run_command,
     wait_until,
 )
 from test_openapi import OPERATIONS
@@ -209,3 +214,21 @@ def test_token_files_get_their_group_and_mode(network: Network) -> None:
     config_file = relay.directory / "config.toml"
     config_file.write_text(config_file.read_text().replace('"0440"', '"0660"'))
     assert "only the owner can write" in run_failing_command(relay, "config", "check")[1]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can change its user")
+def test_config_check_refuses_a_group_that_the_start_cannot_set(network: Network) -> None:
+    # Only root can enter pytest's directories.
+    with tempfile.TemporaryDirectory() as directory:
+        os.chown(directory, 4000, 4000)
+        binary = shutil.copy(network.binary, directory)
+        options: dict[str, Any] = {"cwd": directory, "user": 4000, "group": 4000}
+        run_command(binary, "init", "--chain-id", "test", "--api-address", "127.0.0.1:0", **options)
+        config_file = Path(directory, "config.toml")
+        config_file.write_text(config_file.read_text().replace("# token_group", "token_group"))
+        run_command(binary, "config", "check", extra_groups=[1001], **options)
+        with pytest.raises(subprocess.CalledProcessError) as error:
+            run_command(
+                binary, "config", "check", extra_groups=[], stderr=subprocess.PIPE, **options
+            )
+        assert "not a member of the group 1001" in error.value.stderr

@@ -5,6 +5,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::{getegid, geteuid, getgroups};
 use serde::{Deserialize, Serialize};
 
 use crate::config::ApiConfig;
@@ -53,9 +54,11 @@ impl ApiConfig {
     /// Fails if [`Self::load_tokens`] could not read or create a token. Changes nothing. A start
     /// creates `data_directory` first.
     pub(crate) fn check_tokens(&self, data_directory: &Path) -> Result<()> {
-        let full = check_token_file(&self.token_file, data_directory).context("api.token_file")?;
+        let full = check_token_file(&self.token_file, self.token_group, data_directory)
+            .context("api.token_file")?;
         let Some(path) = &self.read_token_file else { return Ok(()) };
-        let read_only = check_token_file(path, data_directory).context("api.read_token_file")?;
+        let read_only = check_token_file(path, self.read_token_group, data_directory)
+            .context("api.read_token_file")?;
         ensure!(*path != self.token_file && (full.is_none() || full != read_only), EQUAL_TOKENS);
         Ok(())
     }
@@ -103,7 +106,15 @@ fn load_token(path: &Path, mode: Option<TokenMode>, group: Option<u32>) -> Resul
 }
 
 /// Returns the token, or `None` if its file can be created.
-fn check_token_file(path: &Path, data_directory: &Path) -> Result<Option<String>> {
+fn check_token_file(
+    path: &Path,
+    group: Option<u32>,
+    data_directory: &Path,
+) -> Result<Option<String>> {
+    if let Some(group) = group.filter(|it| !path.metadata().is_ok_and(|file| file.gid() == *it)) {
+        let is_member = getgroups()?.into_iter().chain([getegid()]).any(|it| it.as_raw() == group);
+        ensure!(is_member || geteuid().is_root(), "this user is not a member of the group {group}");
+    }
     if path.symlink_metadata().is_ok() {
         return read_token_file(path).map(Some);
     }

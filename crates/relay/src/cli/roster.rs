@@ -74,8 +74,8 @@ pub async fn run_roster_command(command: RosterCommand) -> Result<()> {
         }
         RosterCommand::Sign { file, previous, key: key_file, password_file, chain_id, output } => {
             let mut roster = read_roster_file(&file)?;
-let password = read_password_file(password_file.as_deref())?;
-let key = read_secret_key(&key_file, password.as_ref())?;
+            let password = read_password_file(password_file.as_deref())?;
+            let key = read_secret_key(&key_file, password.as_ref())?;
             ensure!(
                 key.get_public_key().get_address().is_none(),
                 "{} is a secp256k1 key: expected an Ed25519 key",

@@ -14,7 +14,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use witness_commitment::{ChainId, Commitment, PublicKey, SecretKey, VerifiedAnnouncement};
+use witness_commitment::{
+    ChainId, Commitment, HexError, PublicKey, SecretKey, SecretKeyError, VerifiedAnnouncement,
+};
 
 pub use self::keystore::{Keystore, Password};
 pub use self::web3signer::Web3Signer;
@@ -44,10 +46,15 @@ impl KeyFile {
         } else if text.contains(web3signer::TABLE_HEADER) {
             Web3Signer::parse_text(path, &text).map(Self::Web3Signer)
         } else {
-            text.trim()
-                .parse()
-                .map(Self::Plain)
-                .with_context(|| format!("{name} is not a key file"))
+            match text.trim().parse() {
+                // The character may be one of a password.
+                Err(SecretKeyError::Hex(HexError::InvalidDigit { index, .. })) => {
+                    bail!("{name} is not a key file: invalid hexadecimal digit at index {index}")
+                }
+                result => {
+                    result.map(Self::Plain).with_context(|| format!("{name} is not a key file"))
+                }
+            }
         }
     }
 
