@@ -31,6 +31,8 @@ pub(crate) struct Backfill {
     searched: Option<BlockId>,
     /// The entries that have had a failed attempt.
     failed_count: usize,
+    /// The entries that are not counted as missing. Each is due, or has had a failed attempt.
+    abandoned: BTreeSet<BlockId>,
 }
 
 impl Backfill {
@@ -47,8 +49,22 @@ impl Backfill {
         self.failed_count += usize::from(delay_us > ATTEMPT_US);
     }
 
+    /// Returns false if `block` had no entry.
+    pub fn remove_block(&mut self, block: BlockId) -> bool {
+        self.abandoned.remove(&block);
+        self.remove_entry(block).is_some()
+    }
+
+    /// Sets whether the due `block` appears to have been replaced before it was published. Its attempts go on.
+    pub fn set_abandoned(&mut self, block: BlockId, is_abandoned: bool) {
+        match is_abandoned && self.due.contains(&block) {
+            true => self.abandoned.insert(block),
+            false => self.abandoned.remove(&block),
+        };
+    }
+
     /// Returns the delay before the latest attempt.
-    pub fn remove_block(&mut self, block: BlockId) -> Option<u64> {
+    fn remove_entry(&mut self, block: BlockId) -> Option<u64> {
         let entry = self.entries.remove(&block)?;
         self.delayed.remove(&(entry.due_at, block));
         self.due.remove(&block);
@@ -59,7 +75,7 @@ impl Backfill {
 
     /// Ends the attempt for `block`.
     pub fn postpone_block(&mut self, now: Timestamp, block: BlockId) {
-        if let Some(delay_us) = self.remove_block(block) {
+        if let Some(delay_us) = self.remove_entry(block) {
             self.insert_entry(now, block, delay_us.saturating_mul(DELAY_FACTOR));
         }
     }
@@ -92,6 +108,6 @@ impl Backfill {
     /// Returns the number of witnesses that are due, or have had a failed attempt.
     pub fn count_missing(&self) -> usize {
         let is_first_attempt = |block: &&BlockId| self.entries[block].delay_us == ATTEMPT_US;
-        self.failed_count + self.due.iter().filter(is_first_attempt).count()
+        self.failed_count + self.due.iter().filter(is_first_attempt).count() - self.abandoned.len()
     }
 }

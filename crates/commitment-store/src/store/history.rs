@@ -75,6 +75,13 @@ impl CommitmentStore {
                 && self.chain.list_headers(Heights::from_height(block.height)).next().is_none())
     }
 
+    /// Returns true if a header or a commitment has `height`.
+    pub fn has_block_at(&self, height: u64) -> bool {
+        let heights = Heights::from_height(height);
+        self.chain.list_headers(heights).next().is_some()
+            || self.table.list_entries(heights.to_blocks()).next().is_some()
+    }
+
     /// Iterates over the blocks that have a header, and then over those that have a choice.
     pub fn list_known_blocks(&self) -> impl Iterator<Item = BlockId> {
         let entries = self.table.list_entries(Heights::ALL.to_blocks());

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use witness_commitment::{Commitment, CommitmentId, VerifiedAnnouncement};
 use witness_commitment_store::BodyState;
-use witness_primitives::{FrameClass, PeerKey};
+use witness_primitives::{FrameClass, PeerKey, SECOND_US};
 use witness_strategy::Shortfall;
 use witness_wire::{ChunkSet, HOLDINGS_PAGE_HEIGHT_COUNT, HoldingsReply, HoldingsRequest};
 
@@ -28,6 +28,17 @@ const PREFETCHED_BLOCKS_MAX: usize = 1024;
 const EXPIRED_BODIES_MAX: usize = 64;
 /// An archive catches up on this many final heights after a start: half of the commitment store.
 const BACKFILL_HEIGHT_COUNT: u64 = limits::COMMITMENTS_MAX as u64 / 2;
+/// An archive with peers defers finality this long at a height of which it knows no block.
+const GAP_TIMEOUT_US: u64 = 60 * SECOND_US;
+
+/// Runs while an archive's finality is at `finalized_height`, below a height without a known block.
+#[derive(Clone, Copy, Debug)]
+struct GapTimer {
+    finalized_height: Option<u64>,
+    /// The validator's finality when the timer started.
+    target_height: u64,
+    expires_at: Timestamp,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct History {
@@ -39,6 +50,9 @@ pub(super) struct History {
     backfill: Option<Backfill>,
     /// The epoch and the finalized height that an archive applies once it has caught up.
     deferred_finality: Option<(u64, u64)>,
+    /// The peers have been asked for the blocks up to this height, so no gap there defers finality.
+    reconciled_height: Option<u64>,
+    gap_timer: Option<GapTimer>,
     /// The blocks whose downloads a prefetch has opened.
     prefetched_blocks: BTreeSet<BlockId>,
 }
@@ -273,34 +287,45 @@ impl<S: ChunkScheme> Node<S> {
         }
     }
 
-    /// Makes an archive fetch the witness of `block`, unless it is stored by then.
+    /// Makes an archive fetch the witness of `block`, unless it is stored now or by then.
     pub(super) fn queue_backfill(&mut self, now: Timestamp, block: BlockId) {
-        if let Some(backfill) = &mut self.history.backfill
-            && !self.store.find_choice_id(block).is_some_and(|id| self.transfers.is_stored(&id))
-        {
+        let Some(backfill) = &mut self.history.backfill else { return };
+        if !self.store.find_choice_id(block).is_some_and(|id| self.transfers.is_stored(&id)) {
             backfill.add_block(now, block);
+        } else if backfill.remove_block(block) {
+            self.release_prefetch(now, block);
         }
     }
 
-    /// Call it when the body of `id` has changed, because the disk cache may have lost it.
-    pub(super) fn queue_lost_body(&mut self, now: Timestamp, id: &CommitmentId) {
+    /// Call it when the body of `id` has changed, because the disk cache may have stored or lost it.
+    pub(super) fn update_backfill(&mut self, now: Timestamp, id: &CommitmentId) {
         if let Some(announcement) = self.is_archive().then(|| self.find_announcement(id)).flatten()
         {
             self.queue_backfill(now, (&announcement.commitment).into());
         }
     }
 
-    /// Returns `update` with a lower finality while an archive catches up, which skips final heights.
+    /// Returns `update` with a lower finality while an archive may lack commitments, because catch-up and
+    /// reconciliation skip final heights.
     pub(super) fn lower_finality(&self, update: &ChainView) -> Option<ChainView> {
-        let height = update.finalized_height?;
+        let height = update.finalized_height.filter(|_| self.is_archive())?;
         let view = self.get_chain_view();
-        let last_heights = update.turns.iter().map(|turn| turn.last_height);
-        let is_valid = (update.epoch == view.epoch || view.turns.get_turns().is_empty())
-            && Some(height) <= last_heights.max().max(view.turns.get_last_height());
-        if !self.is_archive() || self.store.get_waiting_for().is_none() || !is_valid {
+        let known_last_height = view.turns.get_last_height().filter(|_| update.epoch == view.epoch);
+        let last_height = update.turns.iter().map(|turn| turn.last_height).max();
+        // The store refuses an invalid `update`, which must not become a valid one.
+        if update.epoch < view.epoch || Some(height) > last_height.max(known_last_height) {
             return None;
         }
-        let finalized_height = height.checked_sub(BACKFILL_HEIGHT_COUNT);
+        let mut finalized_height = height.checked_sub(BACKFILL_HEIGHT_COUNT);
+        if self.store.get_waiting_for().is_none() {
+            if update.epoch != view.epoch || self.config.is_standalone {
+                return None;
+            }
+            let skipped_height =
+                finalized_height.max(view.finalized_height).max(self.history.reconciled_height)?;
+            let mut heights = skipped_height.checked_add(1)?..=height;
+            finalized_height = Some(heights.find(|it| !self.store.has_block_at(*it))? - 1);
+        }
         Some(ChainView { finalized_height, ..update.clone() })
     }
 
@@ -308,13 +333,37 @@ impl<S: ChunkScheme> Node<S> {
     pub(super) fn defer_finality(&mut self, update: &ChainView) {
         let finality = update.finalized_height.map(|height| (update.epoch, height));
         self.history.deferred_finality = self.history.deferred_finality.max(finality);
+        if self.store.get_waiting_for().is_some() {
+            self.history.reconciled_height = self.history.deferred_finality.map(|it| it.1);
+        }
+    }
+
+    /// Applies the deferred finality up to the first gap that has not timed out.
+    fn apply_deferred_finality(&mut self, now: Timestamp) {
+        let Some((epoch, target_height)) = self.history.deferred_finality.take() else { return };
+        let finalized_height = self.store.get_finalized_height();
+        let has_peers =
+            self.peers.iter_peers().any(|it| self.peers.get_role(it) != PeerRole::Observer);
+        let timer = (self.history.gap_timer)
+            .filter(|timer| has_peers && timer.finalized_height == finalized_height)
+            .unwrap_or(GapTimer {
+                finalized_height,
+                target_height,
+                expires_at: now + GAP_TIMEOUT_US,
+            });
+        if now >= timer.expires_at {
+            self.history.reconciled_height = Some(timer.target_height);
+        }
+        // A new epoch may have replaced it. What remains is deferred again.
+        _ = self.update_chain(now, &ChainView::from_finality(epoch, target_height));
+        self.history.gap_timer = self.history.deferred_finality.and(Some(timer));
+        self.history.reconciled_height = None;
     }
 
     pub(super) fn maintain_history(&mut self, now: Timestamp) {
         let is_ready = self.store.get_waiting_for().is_none();
-        if let Some((epoch, height)) = self.history.deferred_finality.take_if(|_| is_ready) {
-            // A new epoch may have replaced it.
-            _ = self.update_chain(now, &ChainView::from_finality(epoch, height));
+        if is_ready {
+            self.apply_deferred_finality(now);
         }
         if let Some(height) = self.find_expired_height() {
             let ids = self.transfers.list_stored_at(0..=height).take(EXPIRED_BODIES_MAX);
@@ -345,6 +394,9 @@ impl<S: ChunkScheme> Node<S> {
                 backfill.remove_block(block);
                 return false;
             }
+            let heights = block.height..=block.height;
+            let has_stored_sibling = self.transfers.list_stored_at(heights).next().is_some();
+            backfill.set_abandoned(block, id.is_none() && has_stored_sibling);
             let has_begun = id.is_some_and(|id| {
                 self.transfers.is_downloading(&id)
                     || self.transfers.get_body_state(&id) == BodyState::Held

@@ -188,7 +188,7 @@ impl<S: ChunkScheme> Node<S> {
                 }
                 TransferOutput::BodyChanged(id) => {
                     self.report_body(id);
-                    self.queue_lost_body(now, &id);
+                    self.update_backfill(now, &id);
                 }
                 TransferOutput::PeerOverdue(peer, id) => {
                     let identity = self.peers.get_identity(peer);

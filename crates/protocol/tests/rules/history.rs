@@ -178,3 +178,73 @@ fn restart_verifies_few_signatures_of_final_blocks_with_headers() {
     assert!(verified_count < 1000, "verified_count is {verified_count}");
     assert!(network.is_delivered(1, &blocks[0]));
 }
+
+/// Returns three running nodes, of which node 2 is an archive.
+fn start_with_archive() -> Network {
+    let mut network = Network::configure_managed(3);
+    let mut roster = Roster::clone(&Network::build_roster(2, 0..3));
+    roster.nodes[2].is_archive = true;
+    let roster = Arc::new(roster);
+    network.hosts.iter_mut().for_each(|host| host.config.roster = Some(roster.clone()));
+    network.start()
+}
+
+fn finalize_height(network: &mut Network, node: usize, height: u64) {
+    network.call_node(node, |core, now| core.set_finalized_height(now, height));
+}
+
+#[test]
+fn archive_fetches_the_heights_that_became_final_while_it_was_disconnected() {
+    let (mut network, blocks) = (start_with_archive(), generate_blocks(20, KIB));
+    finalize_height(&mut network, 2, 0);
+    (0..2).for_each(|node| network.crash_node(node));
+    finalize_height(&mut network, 2, 25);
+    network.advance_time(70_000);
+    assert_eq!(network.get_node(2).get_chain_view().finalized_height, Some(0));
+    for node in 0..2 {
+        blocks.iter().for_each(|block| store_block(&mut network, node, block));
+        network.hosts[node].stored.store.finalized_height = Some(25);
+        network.start_node(node);
+    }
+    network.advance_time(30_000);
+    assert_eq!(network.hosts[2].stored_bodies.len(), blocks.len());
+    assert_eq!(network.get_node(2).get_chain_view().finalized_height, Some(20));
+    // Nobody has a block at the other heights.
+    network.advance_time(60_000);
+    assert_eq!(network.get_node(2).get_chain_view().finalized_height, Some(25));
+}
+
+#[test]
+fn archive_that_has_missed_a_rollback_fetches_the_new_branch() {
+    let (mut network, abandoned) = (start_with_archive(), Block::new(PRODUCER, 1, KIB));
+    network.publish_block(&abandoned);
+    network.advance_time(1000);
+    finalize_height(&mut network, 2, 1);
+    network.advance_time(1000);
+    let view = network.get_node(2).get_chain_view();
+    let view = ChainView { epoch: 1, ..view.with_turns(view.turns.get_turns().to_vec()) };
+    network.crash_node(2);
+    let block = abandoned.build_sibling(1);
+    network.publish_block(&block);
+    network.advance_time(1000);
+    (0..2).for_each(|node| finalize_height(&mut network, node, 1));
+    network.start_node(2);
+    network.call_node(2, |core, now| core.update_chain(now, &view)).unwrap();
+    network.advance_time(15_000);
+    assert!(network.hosts[2].stored_bodies.contains_key(&block.get_commitment_id()));
+    assert_eq!(network.get_node(2).list_headers_at(1), []);
+    assert_eq!(network.get_node(2).get_chain_view().finalized_height, Some(1));
+}
+
+#[test]
+fn archive_counts_neither_an_abandoned_block_nor_one_that_has_arrived_as_missing() {
+    let (mut network, blocks) = (start_with_archive(), generate_blocks(2, KIB));
+    network.submit_header(2, &blocks[0].build_sibling(1));
+    network.publish_block(&blocks[0]);
+    network.submit_header(2, &blocks[1]);
+    network.advance_time(45_000);
+    assert_eq!(network.get_node(2).describe_history().missing_witness_count, 1);
+    network.publish_block(&blocks[1]);
+    network.advance_time(1000);
+    assert_eq!(network.get_node(2).describe_history().missing_witness_count, 0);
+}

@@ -252,6 +252,15 @@ impl RangeReader {
         }
         match node.list_headers_at(height)[..] {
             [] => Ok(None),
+            // A relay that missed a rollback's own finality does not know how deep it was.
+            _ if self.epoch > 0 && Some(height) <= node.get_chain_view().finalized_height => {
+                let message = format!(
+                    "height {height} is final, so its header may precede the rollback to epoch {}: \
+                     select the block in `headers`",
+                    self.epoch
+                );
+                Err(ApiError::new(Cause::AmbiguousBlock, message))
+            }
             [header] => Ok(Some(BlockId { height, block_hash: header.block_hash })),
             [first, second, ..] => Err(ApiError::new(
                 Cause::AmbiguousBlock,

@@ -157,6 +157,17 @@ async fn range_delivers_only_the_one_block_that_a_header_names() {
 }
 
 #[tokio::test]
+async fn header_from_before_a_rollback_selects_no_block_of_a_range() {
+    let (mut network, blocks) = (Network::start_line(1).await, generate_blocks(2));
+    publish_blocks(&network[0], &blocks).await;
+    network[0].post_header(&blocks[0]).await;
+    network[0].roll_back(2).await;
+    let mut range = network[0].client.sync_witnesses(1..=1, vec![], TIMEOUT);
+    assert_eq!(range.read_witness().await.err().unwrap().code(), Some("ambiguous_block"));
+    assert_reads(&mut open_range(&network[0], &blocks, TIMEOUT), &blocks).await;
+}
+
+#[tokio::test]
 async fn waiting_ranges_are_limited_and_end_with_their_client_or_their_epoch() {
     let (mut network, blocks) = (Network::start_line(1).await, generate_blocks(2));
     publish_blocks(&network[0], &blocks[..1]).await;
