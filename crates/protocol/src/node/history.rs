@@ -177,7 +177,8 @@ impl<S: ChunkScheme> Node<S> {
             if let Some((id, witness_len)) =
                 self.store.find_choice_id(block).zip(self.store.find_witness_len(block))
             {
-                let cost_bytes = if self.transfers.is_stored(&id) { 0 } else { witness_len };
+                // A renewed copy in memory counts too, or such copies could leave none for the first block.
+                let cost_bytes = if self.transfers.is_only_on_disk(&id) { 0 } else { witness_len };
                 if cost_bytes > window_bytes && block_count > 0 {
                     break;
                 }
@@ -290,6 +291,8 @@ impl<S: ChunkScheme> Node<S> {
     /// Makes an archive fetch the witness of `block`, unless it is stored now or by then.
     pub(super) fn queue_backfill(&mut self, now: Timestamp, block: BlockId) {
         let Some(backfill) = &mut self.history.backfill else { return };
+        // Reconciliation is still closing the gap.
+        self.history.gap_timer.take_if(|timer| block.height <= timer.target_height);
         if !self.store.find_choice_id(block).is_some_and(|id| self.transfers.is_stored(&id)) {
             backfill.add_block(now, block);
         } else if backfill.remove_block(block) {
@@ -317,8 +320,9 @@ impl<S: ChunkScheme> Node<S> {
             return None;
         }
         let mut finalized_height = height.checked_sub(BACKFILL_HEIGHT_COUNT);
-        if self.store.get_waiting_for().is_none() {
-            if update.epoch != view.epoch || self.config.is_standalone {
+        // The finality of a new epoch may be far above the height of its rollback.
+        if self.store.get_waiting_for().is_none() && update.epoch == view.epoch {
+            if self.config.is_standalone {
                 return None;
             }
             let skipped_height =

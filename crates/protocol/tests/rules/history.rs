@@ -186,6 +186,7 @@ fn start_with_archive() -> Network {
     roster.nodes[2].is_archive = true;
     let roster = Arc::new(roster);
     network.hosts.iter_mut().for_each(|host| host.config.roster = Some(roster.clone()));
+    network.hosts[2].config.is_standalone = false;
     network.start()
 }
 
@@ -210,7 +211,7 @@ fn archive_fetches_the_heights_that_became_final_while_it_was_disconnected() {
     assert_eq!(network.hosts[2].stored_bodies.len(), blocks.len());
     assert_eq!(network.get_node(2).get_chain_view().finalized_height, Some(20));
     // Nobody has a block at the other heights.
-    network.advance_time(60_000);
+    network.advance_time(70_000);
     assert_eq!(network.get_node(2).get_chain_view().finalized_height, Some(25));
 }
 
@@ -229,6 +230,7 @@ fn archive_that_has_missed_a_rollback_fetches_the_new_branch() {
     network.advance_time(1000);
     (0..2).for_each(|node| finalize_height(&mut network, node, 1));
     network.start_node(2);
+    network.advance_time(5000);
     network.call_node(2, |core, now| core.update_chain(now, &view)).unwrap();
     network.advance_time(15_000);
     assert!(network.hosts[2].stored_bodies.contains_key(&block.get_commitment_id()));
@@ -247,4 +249,20 @@ fn archive_counts_neither_an_abandoned_block_nor_one_that_has_arrived_as_missing
     network.publish_block(&blocks[1]);
     network.advance_time(1000);
     assert_eq!(network.get_node(2).describe_history().missing_witness_count, 0);
+}
+
+#[test]
+fn stored_copies_of_later_blocks_leave_memory_for_the_first_block_of_a_range() {
+    let (mut network, blocks) = (Network::configure_line(2), generate_blocks(12, 1024 * KIB));
+    blocks.iter().for_each(|block| store_block(&mut network, 0, block));
+    network.hosts[1].config.memory_cache_bytes = 8 << 20;
+    let mut network = network.start();
+    blocks.iter().for_each(|block| network.submit_header(1, block));
+    // The commitment of the first block may arrive after all others.
+    let later_ids = Vec::from_iter(blocks[1..].iter().map(Block::get_block_id));
+    for _ in 0..200 {
+        network.call_node(1, |core, now| core.prefetch_witnesses(now, &later_ids));
+        network.advance_time(10);
+    }
+    assert_eq!(read_range(&mut network, 1, &blocks, 1000), blocks.len());
 }

@@ -98,6 +98,10 @@ impl<S: ChunkScheme> Transfers<S> {
         self.table.set_stored(now, id, false, &mut self.outbox);
     }
 
+    pub fn is_only_on_disk(&self, id: &CommitmentId) -> bool {
+        self.table.bodies.is_stored(id) && self.table.bodies.find_body(id).is_none()
+    }
+
     /// Returns true if `id` has a transfer that has not stalled.
     pub fn is_downloading(&self, id: &CommitmentId) -> bool {
         self.table.find_transfer(id).is_some_and(|transfer| transfer.is_downloading())
