@@ -1,6 +1,6 @@
 # History: retention, archives, imports and ranges
 
-[The manual](../docs/history.md) says what they do, and [Performance](../docs/performance.md) has the current figures.
+[The manual](../docs/history.md) says what they do, and [Performance](../docs/performance.md#history) has the current figures.
 "Busy" is a virtual machine with 32 cores (Intel Xeon) and a load of 50 to 80.
 
 ## Problem
@@ -28,6 +28,7 @@ The bitmap is a hint. A wrong one costs a timeout, and then the ordinary query f
 | A completed witness was offered to all holders, which count such offers as useless bytes: 2 MB in a sync of 64,000 | No offers for a witness that was requested without a query |
 | A stalled prefetch started a search, and each queried node then fetched the witness: 1.15 copies per node in the corpus | It waits 2 s for the archives, and a silent holder is used last |
 | One distant archive as the only holder: 237 Mbit/s at a round trip of 100 ms (simulated) | With fewer than three holders, the reader dials more archives |
+| Stored witnesses did not count toward the window, but their copies in memory were renewed. They filled a cache of 32 MiB, and 7 of 168 ranges timed out at their first witness | They count while they are in memory |
 | The tenth of the link that old witnesses keep delayed live blocks | A prefetch requests nothing while the only live download can fill the link and is within its deadline |
 
 Requests that are in flight when a live block starts still delay it: by 25 to 35 ms in the simulator, and by up to 160 ms on the busy machine, at the archive that serves the range.
@@ -52,6 +53,8 @@ A 0.4.0 node that is offered a roster with the field keeps its own and warns. In
 
 - **Archives are dialed like the targets of a search,** and never become neighbors. A sync changes no route of live witnesses.
 - **An archive defers finality until it has caught up** on 65,536 heights. The alternative, admitting commitments at final heights, would have been a second admission rule.
+- **It also defers finality at a height without a known block,** and catches up again in a new epoch. An independent check had found archives that were cut off,
+  or down during a rollback, with a gap that `status` did not show.
 - **The marker `bodies/archive` keeps it an archive.** Otherwise one wrong roster would evict everything.
 - **The delay between attempts grows fourfold,** so witnesses that nobody holds cause ever fewer searches.
 
@@ -62,8 +65,14 @@ The limit of the syncs in `history/archives` is 15 s. The first guess was 9 s, a
 It counts from the lower of finality and the highest stored height, so that one wrong finality cannot empty the cache. One maintenance removes at most 64 witnesses.
 The byte caps stay as upper bounds. An import is stored like a witness from a peer, so retention applies to it.
 
+A restart with 64,000 stored witnesses took 7.9 s and 582 MiB. The end of catch-up reported the state of each, which verified its signature in the event loop, and glibc kept
+the pages of the load. Without those reports, and with `malloc_trim`, it takes 2.7 s and 424 MiB.
+
 ## What is left
 
+- A stored header has no epoch, so after any rollback a range needs `headers` for its final heights. Before that rule, it returned the abandoned branch at a relay that had missed the rollback.
+- A new relay that reads 64,000 witnesses in one call peaks at 541 MiB, and counts 1.2 MB of its peers' frames as useless. Neither has been traced.
+- Disk space still has the probes of `disk_quota.rs`. A preallocated reserve and eviction after a failed write cannot give the early warning under a quota that `statvfs` omits.
 - A joining node reaches 131,072 heights back, the size of the commitment store, and a schedule holds 65,536 turns. An archive keeps all its commitments in memory, 1.6 KiB each.
 - One connection carries about 40 MB/s at a round trip of 100 ms, the limit of its socket buffer, and 64 small witnesses per round trip.
 - No range has run between hosts.

@@ -84,9 +84,12 @@ async fn joining_node_reads_a_range_in_order_across_its_own_restart() {
 
 #[tokio::test]
 async fn node_that_sent_finality_first_is_told_to_sync_and_can() {
-    let (mut network, blocks) = start_without_last_node(12).await;
-    network[2].start().await;
+    let (mut network, blocks) = (Network::create_managed(3, &["eu"]), generate_blocks(12));
+    network.start_all().await;
     network[2].client.put_chain(&build_view(0, Some(DISTANT_FINALITY))).await.unwrap();
+    network[2].stop().await;
+    publish_blocks(&network[0], &blocks).await;
+    network[2].start().await;
     network[2].wait_until_ready().await;
     network[2].post_header(&blocks[0]).await;
     let error = network[2].read_witness(&blocks[0], TIMEOUT).await.unwrap_err();
