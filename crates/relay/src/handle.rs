@@ -168,7 +168,12 @@ impl Relay {
         self.call_api(async |api| api.get_status().await).await
     }
 
-    /// Stops the relay within 4 s, and returns the result of [`Self::wait_for_stop`].
+    /// The response header `Relay-Roster-Version`. Persist the highest, as the view's `roster_version`.
+    pub async fn get_roster_version(&self) -> Result<Option<u64>, Error> {
+        self.call_api(async |api| api.get_roster_version()).await
+    }
+
+    /// Stops the relay within 3.5 s, and returns the result of [`Self::wait_for_stop`].
     pub async fn shutdown(&self) -> Result<(), Error> {
         self.stop_signal.request_stop();
         self.wait_for_stop().await

@@ -2,6 +2,8 @@
 //!
 //! A Rust node can run it in its own process: see [`Relay`], whose arguments are in [`types`].
 
+// The hidden items are public only for the commands, the tests and the tools.
+
 mod address;
 mod api;
 mod cgroups;
@@ -9,31 +11,43 @@ pub mod config;
 mod connector_host;
 mod daemon;
 mod data_directory;
+#[doc(hidden)]
 pub mod delay_cause;
+#[doc(hidden)]
 pub mod doctor;
 mod driver;
 mod driver_handle;
 mod engine_handle;
 mod error;
 mod event_log;
+#[doc(hidden)]
 pub mod files;
+#[doc(hidden)]
 pub mod followers;
 mod handle;
 mod host_usage;
+#[doc(hidden)]
 pub mod html;
 pub mod keys;
+#[doc(hidden)]
 pub mod logging;
+#[doc(hidden)]
 pub mod metrics;
+#[doc(hidden)]
 pub mod network_report;
 mod panics;
+#[doc(hidden)]
 pub mod peer_selector;
+#[doc(hidden)]
 pub mod query;
 mod reload;
 mod runtime;
+#[doc(hidden)]
 pub mod signer;
 mod sockets;
 mod state;
 mod storage;
+#[doc(hidden)]
 pub mod tokens;
 mod unused_marker;
 mod waiters;
@@ -44,8 +58,10 @@ pub use daemon::{run, run_with_loader};
 pub use error::Error;
 pub use handle::{Relay, Witness};
 pub use runtime::EngineWrapper;
+#[doc(hidden)]
 pub use storage::{database, decode_rows};
 pub use witness_client::types;
+#[doc(hidden)]
 pub use witness_transport as transport;
 
 /// The version of this release.

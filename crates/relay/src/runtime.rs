@@ -53,8 +53,8 @@ use crate::state::Relay;
 use crate::storage::{FLUSH_TIMEOUT, RecordStore, RelayBodyHost, Storage};
 use crate::waiters::Waiters;
 
-/// For the threads that still run after the flush. With `FLUSH_TIMEOUT`, it is under 4 s.
-const JOIN_TIMEOUT: Duration = Duration::from_millis(500);
+/// From the request of a stop to the end of the last thread. With the log's flush, it is under 5 s.
+const STOP_TIMEOUT: Duration = FLUSH_TIMEOUT.saturating_add(Duration::from_millis(500));
 
 /// The time from the start to the first warning that the node is not ready, and between repeats.
 const NOT_READY_DELAY: Duration = Duration::from_secs(5);
@@ -96,6 +96,8 @@ struct Resources {
     connector_runtime: Runtime,
     /// Set when the stores are open. The relay's chunks are dropped before the share.
     relay: OnceLock<(Arc<Relay>, PoolShare)>,
+    /// Set when the stop begins.
+    stop_deadline: OnceLock<Instant>,
 }
 
 /// Runs a relay on the calling thread until `stop_signal`, and then releases all that it has.
@@ -139,19 +141,22 @@ impl Resources {
                 "connector",
             )?,
             relay: OnceLock::new(),
+            stop_deadline: OnceLock::new(),
         })
     }
 
+    /// Returns the deadline of the stop, which the first call begins.
+    fn begin_stop(&self) -> Instant {
+        *self.stop_deadline.get_or_init(|| Instant::now() + STOP_TIMEOUT)
+    }
+
     fn release(self) -> Result<(), Error> {
-        let relay = self.relay.into_inner();
+        let (deadline, relay) = (self.begin_stop(), self.relay.into_inner());
         if let Some((relay, _)) = &relay {
             // After a panic, the driver ends at its next call of the core.
             relay.engine.wake_driver();
             close_queues(relay);
         }
-        // After a panic or during the start, no flush has preceded this.
-        let is_flushed = relay.is_some() && !ThreadGroup::get_current().has_panicked();
-        let deadline = Instant::now() + if is_flushed { JOIN_TIMEOUT } else { FLUSH_TIMEOUT };
         for runtime in [self.connector_runtime, self.runtime] {
             runtime.shutdown_timeout(deadline.saturating_duration_since(Instant::now()));
         }
@@ -204,6 +209,7 @@ async fn serve_until_stop(
     // After a panic, the stop is like a crash: no state in memory can be trusted.
     if !ThreadGroup::get_current().has_panicked() {
         info!("stopping");
+        resources.begin_stop();
         let flush = tokio::time::timeout(FLUSH_TIMEOUT, workers.flush_and_stop(&relay));
         _ = tokio::join!(flush, relay.signers.flush_records());
     }

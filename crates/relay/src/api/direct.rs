@@ -94,6 +94,10 @@ impl ApiHandle {
         Ok(read::post_verdict(State(self.0), block, query, body).await.map(drop)?)
     }
 
+    pub(crate) fn get_roster_version(&self) -> Option<u64> {
+        self.0.relay.engine.query_node(|node| node.find_reported_roster_version())
+    }
+
     pub(crate) async fn get_status(self) -> Status {
         monitoring::get_status(State(self.0)).await.0
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::thread;
 
 use crossbeam_channel::{Receiver, Sender, bounded};
-use witness_os::threads::spawn_thread;
+use witness_os::threads::{spawn_thread, watch_call};
 use witness_primitives::{MIB, TokenBucket};
 use witness_protocol::Timestamp;
 
@@ -92,7 +92,7 @@ impl IoThreads {
         };
         let run_jobs = move || {
             let run_all = || jobs.iter().for_each(|job| job.run(|it| report(Ok(it))));
-            if let Err(payload) = catch_unwind(AssertUnwindSafe(run_all)) {
+            if let Err(payload) = catch_unwind(AssertUnwindSafe(|| watch_call(run_all))) {
                 report(Err(payload));
             }
         };

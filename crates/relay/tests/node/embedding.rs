@@ -8,13 +8,20 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures_util::FutureExt;
+use futures_util::future::join_all;
 use tokio::process::Command;
+use tracing_subscriber::prelude::*;
 use witness_commitment::{Hash, SecretKey};
 use witness_protocol::{Action, Blake3Chunks, Engine, Event, Node, Timestamp};
+use witness_relay::config::read_roster_file;
 use witness_relay::types::{ChainView, PostedHeader, Verdict};
 use witness_relay::{Config, Error, Relay, Witness};
 
 use crate::support::*;
+
+#[path = "../../examples/embedded.rs"]
+#[expect(dead_code, reason = "the test does not call `main`")]
+mod example;
 
 const MIB: usize = 1 << 20;
 
@@ -48,6 +55,19 @@ async fn assert_delivers(relay: &Relay, block: &Block) -> Witness {
     assert!(witness.chunks.concat() == block.witness, "height {} has other bytes", block.height);
     assert_eq!(witness.commitment.witness_root.0, *blake3::hash(&block.witness).as_bytes());
     witness
+}
+
+#[tokio::test]
+async fn example_continues_its_chain_at_each_run() {
+    let mut network = Network::create(1);
+    load_config(&network[0]);
+    for _ in 0..2 {
+        example::run_node(&network[0].directory.join("relay.toml")).await.unwrap();
+    }
+    // The daemon opens the same files.
+    network[0].start().await;
+    assert_eq!(network[0].client.get_status().await.unwrap().finalized_height, Some(6));
+    network.assert_no_blame().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -142,6 +162,27 @@ async fn handle_and_http_api_return_the_same_errors() {
     assert_publish_fails(1, header, &block, "finalized").await;
     let (direct, http) = (relay.post_headers(0, Vec::new()), client.post_headers(&[]));
     assert_errors(direct.await.unwrap_err(), http.await.unwrap_err(), "stale_epoch");
+}
+
+#[tokio::test]
+async fn relay_joins_the_network_of_a_roster_from_the_handle() {
+    let mut network = Network::create_managed(3, &["eu"]);
+    let roster_file = network[2].config.network.roster_file.take().unwrap();
+    let roster = read_roster_file(&network[2].directory.join(roster_file)).unwrap();
+    network[2].config.network.standalone = false;
+    let relay = start_relay(&network[2]).await;
+    assert_eq!(relay.get_roster_version().await, Ok(None));
+    let mut invalid_roster = roster.clone();
+    invalid_roster.nodes.push(roster.nodes[0].clone());
+    let error = relay.put_roster(invalid_roster).await.unwrap_err();
+    assert_eq!(error.get_code(), Some("invalid_request"));
+    relay.put_roster(roster).await.unwrap();
+    assert_eq!(relay.get_roster_version().await, Ok(Some(1)));
+
+    join_all(network.nodes[..2].iter_mut().map(TestNode::start_ready)).await;
+    let block = Block::generate(1, 3 * MIB);
+    network[0].publish_witness(&block).await.unwrap();
+    assert_delivers(&relay, &block).await;
 }
 
 #[tokio::test]
@@ -417,4 +458,64 @@ async fn panic_on_any_thread_stops_only_the_relay() {
         network[1].assert_delivers(&Block::generate(height, MIB)).await;
     }
     network.assert_no_blame().await;
+}
+
+/// Calls `handle_event` for each log event of the publish's module, on the thread that logs it.
+fn install_publish_logger(handle_event: impl Fn() + Send + Sync + 'static) {
+    struct Logger<F>(F);
+    impl<S: tracing::Subscriber, F: Fn() + 'static> tracing_subscriber::Layer<S> for Logger<F> {
+        fn on_event(
+            &self,
+            event: &tracing::Event<'_>,
+            _: tracing_subscriber::layer::Context<'_, S>,
+        ) {
+            if event.metadata().target() == "witness_relay::api::publish" {
+                self.0();
+            }
+        }
+    }
+    tracing_subscriber::registry().with(Logger(handle_event)).init();
+}
+
+#[tokio::test]
+async fn panic_of_a_task_outside_the_core_stops_only_its_relay() {
+    if !enter_own_process("embedding::panic_of_a_task_outside_the_core_stops_only_its_relay").await
+    {
+        return;
+    }
+    let network = Network::create_line(2);
+    let (producer, validator) = (start_relay(&network[0]).await, start_relay(&network[1]).await);
+    let is_armed = AtomicBool::new(true);
+    install_publish_logger(move || assert!(!is_armed.swap(false, Ordering::SeqCst), "logger"));
+    let block = Block::generate(1, MIB);
+    let expected = Error::Failed("the thread \"api\" panicked: logger".to_owned());
+    assert_eq!(publish_block(&producer, &block).await, Err(expected));
+
+    // The handle of the failed relay still exists.
+    let restarted = start_relay(&network[0]).await;
+    assert_delivers(&validator, &block).await;
+    publish_block(&restarted, &Block::generate(2, 1)).await.unwrap();
+}
+
+#[tokio::test]
+async fn drop_returns_while_a_thread_blocks_which_keeps_the_locks_until_it_ends() {
+    let network = Network::create(1);
+    let (opened_sender, opened) = tokio::sync::oneshot::channel();
+    let (release_sender, release) = std::sync::mpsc::channel::<()>();
+    let wrapper = Box::new(move |node| {
+        opened_sender.send(()).unwrap();
+        _ = release.recv();
+        Box::new(node) as Box<dyn Engine<_>>
+    });
+    tokio::select! {
+        _ = Relay::start_with_wrapper(load_config(&network[0]), Some(wrapper)) => unreachable!(),
+        _ = opened => {}
+    }
+    let error = Relay::start(load_config(&network[0])).await.unwrap_err();
+    assert!(error.to_string().contains("in use"), "{error}");
+    drop(release_sender);
+    wait_until("the locks are released", async || {
+        Relay::start(load_config(&network[0])).await.is_ok()
+    })
+    .await;
 }
