@@ -27,6 +27,7 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [history](history.md) | A range is a window of ordinary downloads, found through bitmaps; the roster marks archives |
 | [clients](clients.md) | The Go and Python sessions merge at once and retry by themselves; one suite for three clients |
 | [access-and-keys](access-and-keys.md) | A reader has its own limits and no side effect; a key file is plain, encrypted or a pointer to Web3Signer |
+| [embedding](embedding.md) | The handle sends closures to the relay's own thread, and a panic stops a group of threads without a hook |
 | [io-threads](io-threads.md) | Reads and writes are jobs that move to other threads under load; the own TLS record layer stays |
 | [busy-hosts](busy-hosts.md) | The queue at each peer and the size of requests follow the request window |
 | [doctor](doctor.md) | A host is checked through query sessions, and its link with padding between blocks |
