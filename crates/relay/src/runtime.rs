@@ -49,7 +49,7 @@ use crate::panics::{spawn_blocking, spawn_task};
 use crate::query;
 use crate::signer::Signers;
 use crate::sockets::listen_on;
-use crate::state::Relay;
+use crate::state::RelayState;
 use crate::storage::{FLUSH_TIMEOUT, RecordStore, RelayBodyHost, Storage};
 use crate::waiters::Waiters;
 
@@ -95,7 +95,7 @@ struct Resources {
     runtime: Runtime,
     connector_runtime: Runtime,
     /// Set when the stores are open. The relay's chunks are dropped before the share.
-    relay: OnceLock<(Arc<Relay>, PoolShare)>,
+    relay: OnceLock<(Arc<RelayState>, PoolShare)>,
     /// Set when the stop begins.
     stop_deadline: OnceLock<Instant>,
 }
@@ -235,7 +235,7 @@ struct Workers {
 
 impl Workers {
     fn start(
-        relay: &Arc<Relay>,
+        relay: &Arc<RelayState>,
         driver: Driver,
         record_store: RecordStore,
         stop_signal: &Arc<StopSignal>,
@@ -268,7 +268,7 @@ impl Workers {
     }
 
     /// Stops the driver, and then waits for the queued writes.
-    async fn flush_and_stop(self, relay: &Relay) {
+    async fn flush_and_stop(self, relay: &RelayState) {
         relay.driver.send_command(Command::Stop).await;
         _ = self.driver.await;
         close_queues(relay);
@@ -279,9 +279,9 @@ impl Workers {
 /// Starts a thread whose error stops the relay.
 fn spawn_worker(
     name: &str,
-    relay: &Arc<Relay>,
+    relay: &Arc<RelayState>,
     stop_signal: &Arc<StopSignal>,
-    work: impl FnOnce(&Relay) -> Result<()> + Send + 'static,
+    work: impl FnOnce(&RelayState) -> Result<()> + Send + 'static,
 ) -> Result<oneshot::Receiver<()>> {
     let (relay, stop_signal, (exit_sender, exit)) =
         (relay.clone(), stop_signal.clone(), oneshot::channel());
@@ -293,13 +293,13 @@ fn spawn_worker(
 }
 
 /// Makes the storage threads write what is queued, and end.
-fn close_queues(relay: &Relay) {
+fn close_queues(relay: &RelayState) {
     relay.records.close();
     relay.body_queue.close();
 }
 
 /// Acts on a record that has reached the disk.
-fn report_durable(relay: &Relay, record: Record) {
+fn report_durable(relay: &RelayState, record: Record) {
     match record {
         Record::Store(StoreRecord::Commitment(announcement)) => relay
             .engine
@@ -312,7 +312,7 @@ fn report_durable(relay: &Relay, record: Record) {
 }
 
 /// A sentry has no validator to receive a 503, so the log must say why it forwards nothing.
-async fn warn_until_ready(relay: Arc<Relay>) {
+async fn warn_until_ready(relay: Arc<RelayState>) {
     tokio::time::sleep(NOT_READY_DELAY).await;
     while let Some(waiting_for) = relay.engine.query_node(|node| node.get_status().waiting_for) {
         match waiting_for {
@@ -332,7 +332,7 @@ fn open_relay(
     wrapper: Option<EngineWrapper>,
     connector_runtime: Handle,
     query_sessions: mpsc::Sender<Session>,
-) -> Result<(Arc<Relay>, Driver, RecordStore)> {
+) -> Result<(Arc<RelayState>, Driver, RecordStore)> {
     config.validate()?;
     let files = config.read_files()?;
     let Storage { record_store, records, body_cache, signing_records, stored } =
@@ -366,7 +366,7 @@ fn open_relay(
     let engine = Arc::new(EngineHandle::new(engine, clock, &poll)?);
     let (driver, commands) = DriverHandle::new(engine.clone());
     let metrics = Metrics::default();
-    let relay = Arc::new(Relay {
+    let relay = Arc::new(RelayState {
         connector: Arc::new(Connector::new(
             endpoint,
             RelayConnectorHost { engine: engine.clone(), driver: driver.clone(), query_sessions },

@@ -18,7 +18,7 @@ use crate::signer::Signers;
 use crate::storage::RecordQueue;
 use crate::waiters::Waiters;
 
-pub(crate) struct Relay {
+pub(crate) struct RelayState {
     pub(crate) engine: Arc<EngineHandle>,
     pub(crate) driver: DriverHandle,
     pub(crate) connector: Arc<Connector<RelayConnectorHost>>,
@@ -37,7 +37,7 @@ pub(crate) struct Relay {
     pub(crate) start_warnings: Vec<String>,
 }
 
-impl Relay {
+impl RelayState {
     /// Runs `session`, unless `identity` is banned before or during it.
     pub(crate) async fn run_until_banned<T>(
         &self,

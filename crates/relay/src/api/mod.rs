@@ -62,7 +62,7 @@ use crate::config::{Address, ApiConfig, Config};
 use crate::engine_handle::RelayNode;
 use crate::panics::{spawn_blocking, spawn_task};
 use crate::sockets::listen_on;
-use crate::state::Relay;
+use crate::state::RelayState;
 use crate::tokens::TokenHashes;
 use crate::waiters::Interest;
 
@@ -72,7 +72,7 @@ const METRICS_BUFFER_BYTES: usize = 8 << 10;
 
 /// The state of the handlers.
 struct Api {
-    relay: Arc<Relay>,
+    relay: Arc<RelayState>,
     config: ApiConfig,
     tokens: watch::Sender<TokenHashes>,
     reader_limits: ReaderLimits,
@@ -125,7 +125,7 @@ impl ApiHandle {
 }
 
 /// Starts the API's tasks and the optional listener for metrics on the current runtime.
-pub(crate) fn start_api(config: &Config, relay: Arc<Relay>) -> anyhow::Result<ApiHandle> {
+pub(crate) fn start_api(config: &Config, relay: Arc<RelayState>) -> anyhow::Result<ApiHandle> {
     let api = Arc::new(Api {
         started_at: relay.engine.clock.get_time(),
         relay,

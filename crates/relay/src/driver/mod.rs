@@ -26,13 +26,13 @@ use witness_transport::Connection;
 use self::connections::Peer;
 use self::io_threads::IoThreads;
 use crate::driver_handle::Command;
-use crate::state::Relay;
+use crate::state::RelayState;
 
 /// A timer that is this late shows that the process has not run.
 const PAUSE_US_MIN: Timestamp = 50 * MILLISECOND_US;
 
 pub(crate) struct Driver {
-    relay: Arc<Relay>,
+    relay: Arc<RelayState>,
     poll: mio::Poll,
     commands: mpsc::Receiver<Command>,
     peers: BTreeMap<ConnectionId, Peer>,
@@ -52,7 +52,7 @@ pub(crate) struct Driver {
 
 impl Driver {
     pub(crate) fn new(
-        relay: Arc<Relay>,
+        relay: Arc<RelayState>,
         poll: mio::Poll,
         commands: mpsc::Receiver<Command>,
     ) -> Self {

@@ -18,7 +18,7 @@ use crate::api::ApiHandle;
 use crate::panics::spawn_blocking;
 use crate::query::summary::{TimedSummary, create_own_summary, request_summary};
 use crate::query::{QueryError, open_query};
-use crate::state::Relay;
+use crate::state::RelayState;
 
 /// 500 queries a second, which take about a third of the connector's thread.
 const BATCH_INTERVAL: Duration = Duration::from_millis(10);
@@ -75,7 +75,7 @@ impl ReportLimiter {
 
 /// Reports on the latest `block_count` blocks up to `last_height`, or else up to the chain's tip.
 pub(crate) async fn create_report(
-    (relay, api): (&Arc<Relay>, &ApiHandle),
+    (relay, api): (&Arc<RelayState>, &ApiHandle),
     limiter: &ReportLimiter,
     block_count: usize,
     last_height: Option<u64>,
@@ -112,7 +112,7 @@ pub(crate) async fn create_report(
 
 /// Returns when the deadline of each returned block has passed.
 async fn select_blocks(
-    relay: &Relay,
+    relay: &RelayState,
     deadline_us: u64,
     block_count: usize,
     last_height: Option<u64>,
@@ -139,7 +139,7 @@ async fn select_blocks(
 /// Returns an answer for each node of `roster`. The queries run on the connector's thread, and end
 /// if the caller is cancelled.
 async fn query_members(
-    relay: &Arc<Relay>,
+    relay: &Arc<RelayState>,
     roster: &Roster,
     chain_id: &ChainId,
     blocks: Arc<[BlockId]>,
@@ -176,7 +176,7 @@ async fn query_members(
 }
 
 async fn query_member(
-    relay: &Relay,
+    relay: &RelayState,
     (address, identity): (&str, PublicKey),
     chain_id: &ChainId,
     blocks: &[BlockId],

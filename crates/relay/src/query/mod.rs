@@ -24,7 +24,7 @@ use witness_transport::{Endpoint, HandshakeError, Session, SocketPool, get_pool_
 use self::probe::PaddingLimiter;
 use crate::api::ApiHandle;
 use crate::panics::spawn_task;
-use crate::state::Relay;
+use crate::state::RelayState;
 
 /// Sessions between their handshake and their admission. A further one is closed.
 pub(crate) const QUEUED_SESSIONS_MAX: usize = 256;
@@ -67,7 +67,7 @@ pub async fn open_query(
 /// Answers `sessions` on the calling runtime.
 pub(crate) async fn serve_queries(
     mut sessions: mpsc::Receiver<Session>,
-    relay: Arc<Relay>,
+    relay: Arc<RelayState>,
     api: ApiHandle,
 ) {
     let mut limiter = SessionLimiter::default();
@@ -93,7 +93,7 @@ pub(crate) async fn serve_queries(
 async fn serve_query(
     mut session: Session,
     admission: Result<(), QueryRefusal>,
-    relay: &Relay,
+    relay: &RelayState,
     api: &ApiHandle,
     padding_limiter: &Mutex<PaddingLimiter>,
 ) -> io::Result<()> {
@@ -108,7 +108,7 @@ async fn serve_query(
 
 async fn answer_request(
     mut session: Session,
-    relay: &Relay,
+    relay: &RelayState,
     api: &ApiHandle,
     padding_limiter: &Mutex<PaddingLimiter>,
 ) -> io::Result<()> {

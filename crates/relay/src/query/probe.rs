@@ -15,7 +15,7 @@ use witness_protocol::{Counters, Message};
 use witness_transport::{HandshakeError, Session};
 
 use crate::driver_handle::Command;
-use crate::state::Relay;
+use crate::state::RelayState;
 
 /// A node that has moved no chunk for this long is between two blocks.
 const IDLE_DURATION_MIN: Duration = Duration::from_millis(50);
@@ -78,7 +78,7 @@ impl ActivityDetector {
 pub(super) async fn serve_probe(
     session: &mut Session,
     request: ProbeRequest,
-    relay: &Relay,
+    relay: &RelayState,
     limiter: &Mutex<PaddingLimiter>,
 ) -> io::Result<()> {
     let reply = tokio::select! {
@@ -123,7 +123,7 @@ fn build_refusal(is_final: bool) -> Message<RawChunk> {
     Message::PaddingRefusal(PaddingRefusal { is_final })
 }
 
-async fn build_reply(relay: &Relay, identity: PublicKey, request: ProbeRequest) -> ProbeReply {
+async fn build_reply(relay: &RelayState, identity: PublicKey, request: ProbeRequest) -> ProbeReply {
     let address = relay.engine.query_node(|node| node.find_peer_address(&identity));
     let (sender, connection) = tokio::sync::oneshot::channel();
     relay.driver.send_command(Command::DescribeConnection(identity, sender)).await;

@@ -15,7 +15,7 @@ use super::QueryError;
 use crate::api::ApiHandle;
 use crate::delay_cause::{find_main_flow, list_longest_waits};
 use crate::engine_handle::Clock;
-use crate::state::Relay;
+use crate::state::RelayState;
 
 /// The `kind` of an accusation for requests that were not answered in time. That is no offense.
 pub const STALL_KIND: &str = "stall";
@@ -72,7 +72,7 @@ pub async fn request_summary(
 
 /// Returns this node's summary as if it had answered its own query.
 pub(crate) fn create_own_summary(
-    relay: &Relay,
+    relay: &RelayState,
     api: &ApiHandle,
     blocks: &[BlockId],
 ) -> TimedSummary {
@@ -121,7 +121,7 @@ fn summarize_block(body: &TimelineBody, to_wall_time: impl Fn(Timestamp) -> u64)
 
 /// Names the offenders of the latest evidence, and the peers with the longest stalls in `bodies`.
 /// The identities of private peers stay private.
-fn list_accusations(relay: &Relay, bodies: &[TimelineBody]) -> Vec<Accusation> {
+fn list_accusations(relay: &RelayState, bodies: &[TimelineBody]) -> Vec<Accusation> {
     let (mut latest_ids, mut after_id) = (BTreeMap::new(), 0);
     while let items @ [.., last] =
         &relay.engine.query_node(|node| node.list_evidence(after_id, EVIDENCE_PAGE_ITEMS))[..]
