@@ -108,6 +108,21 @@ recipients at 1 Gbit/s still has none. The other rows cost healthy nodes more ti
 - A late event loop exceeds its inline budget of 2 MiB even at 1 Gbit/s. With 50 relays on eight cores, the I/O threads had a tenth of the work.
 - Outside a download, the event loop of a relay with about 20 peers uses 4 ms per second. [Heartbeats](transfer-units.md#an-idle-relay) were not changed.
 
+## Whole runs
+
+Three alternating runs of each build, while other load varied. The second series is in [Performance](../docs/performance.md#one-machine), whose idle row is from the first.
+
+| Series | Build | Receiver | Producer | Last read |
+|---|---|---|---|---|
+| 1 | 0.4.0 | 144, 162, 161 | 130, 130, 138 | 597, 598, 609 |
+| 1 | Before this entry | 134, 166, 146 | 122, 154, 136 | 601, 611, 590 |
+| 1 | The streamed read and fat LTO (`e933cb75`) | 130, 149, 129 | 120, 142, 122 | 601, 598, 592 |
+| 2 | 0.4.0 | 153, 140, 127 | 136, 116, 110 | 613, 595, 610 |
+| 2 | Also an origin's rounds, and new rules for busy hosts (`a73e68e5` and later) | 140, 150, 135 | 128, 132, 124 | 624, 628, 603 |
+
+A receiver took 0.80 to 0.92 times 0.4.0's time in the first series, and 0.92 to 1.07 in the second, where the producer shows no gain either. **No control separates the machine's noise from a cost of
+the later commits.** The CPU targets are missed in both.
+
 ## What is left
 
 | Option | Estimate | Why not |

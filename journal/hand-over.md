@@ -111,7 +111,20 @@ Elapsed times. The first column has the median of three runs (idle), and the oth
 
 ## The table against 0.4.0
 
-[Performance](../docs/performance.md#one-machine) has it. With HTTP at 1 Gbit/s, a receiver's 181 are the driver's 146 (155 in 0.4.0), the API thread's 26, the body writer's 4 and
+Three alternating runs on the idle machine, which has no AVX-512:
+
+| Measure | Roofline | Target | 0.4.0 | HTTP | Shared |
+|---|--:|--:|--:|--:|--:|
+| Receiver CPU at 1 Gbit/s and an MTU of 1,500 | 68 | ≤ 110 | 187 (181 to 187) | 181 (171 to 182) | 170 (169 to 180) |
+| Producer CPU, the same | 66 | ≤ 100 | 150 (144 to 154) | 164 (152 to 166) | 148 (148 to 158) |
+| CPU of a validator that only hashes, the same | 18 | | 55 (53 to 55) | 56 (54 to 57) | 44 (44 to 48) |
+| Last read, the same | 544 | | 580 (574 to 583) | 583 (578 to 584) | 583 (580 to 588) |
+| Last read, 8 relays on 8 cores, uncapped | 88 | ≤ 120 | 204 (202 to 210) | 205 (205 to 219) | 182 (179 to 193) |
+| MiB/s through one relay with 8 cores | 7,000 | ≥ 2,000 | 500 (489 to 529) | 1,246 (1,231 to 1,304) | not run |
+| Goodput at 1.5 times that load, % | 100 | ≥ 90 | 74 (67 to 76) | 63 (41 to 65) | not run |
+| Idle CPU with 400 peers, per second, on a busy Intel Xeon | 0 | ≤ 20 | 32 (30 to 35) | 32 (29 to 34) | |
+
+With HTTP at 1 Gbit/s, a receiver's 181 are the driver's 146 (155 in 0.4.0), the API thread's 26, the body writer's 4 and
 2 for the samples of the host's usage. The producer's 164 are the driver's 87 (81), the API thread's 37, 32 for hashing and the disk, and the same 2.
 
 The throughput benchmark first stored its witnesses in a tmpfs with small pages, where the body writer took 38 to 50 a block. With huge pages it takes 20, and on a disk 4.
