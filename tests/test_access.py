@@ -168,6 +168,25 @@ def test_stalled_readers_take_no_connection_or_slot_of_the_validator(network: Ne
     wait_until(lambda: send_as_reader(relay, "/v1/status").status == 200, "a reader is admitted")
 
 
+def test_unread_responses_of_readers_are_bounded(network: Network) -> None:
+    [relay] = start_relays(network)
+    producers = [relay.producer, relay.identity]
+    turns = [
+        {"first_height": height, "last_height": height, "producer": producers[height % 2]}
+        for height in range(1, 65_000)
+    ]
+    relay.call("PUT", "/v1/schedule", {"version": 2, "turns": turns})
+    with ExitStack() as stack:
+        response_count = (32 << 20) // len(relay.call("GET", "/v1/chain").body)
+        for expected_status in [200] * response_count + [503]:
+            connection = open_request(relay, "/v1/chain", READER_HEADERS)
+            stack.callback(connection.close)
+            response = stack.enter_context(connection.getresponse())
+            assert response.status == expected_status
+        relay.call("GET", "/v1/chain")
+    wait_until(lambda: send_as_reader(relay, "/v1/chain").status == 200, "the memory is free")
+
+
 def test_new_token_closes_only_the_connections_of_the_old_one(network: Network) -> None:
     [relay] = start_relays(network)
     validator_headers = {"Authorization": f"Bearer {relay.token}"}
