@@ -13,6 +13,8 @@ One machine has neither steal time nor the cores for 401 relays at 60 MiB, and t
 Does such a host finish sooner if its cores never halt? Steal time cannot be produced on one machine.
 Behind sentries and in a mesh, do the variants that the simulator prefers also win on those hosts?
 
+Is a private node's occasional collapse to a fifth of its link caused by BBR on the short paths to its sentries? Only those hosts have the delay spikes that would show it.
+
 **Then, with the resulting rules.** Do they hold on 401 hosts, in three alternating runs against 0.4.0 and the bare relay, with busy hosts among the producers?
 And on 49 hosts at an MTU of 1,500, where a packet costs as much but carries a fortieth of the bytes?
 
