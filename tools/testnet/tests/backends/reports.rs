@@ -9,6 +9,8 @@ fn html_report_is_self_contained_and_shows_markup_as_text() {
     assert!(fixture.run_command("run scenario.toml --backend sim --output out").status.success());
     let page = std::fs::read_to_string(fixture.get_path("out/report.html")).unwrap();
     assert!(page.contains("<h1>&lt;script&gt;&amp;</h1>") && page.contains("<svg"));
+    // That attribute sets the content security policy, and is no URL.
+    let page = page.replace("<meta http-equiv=", "");
     for forbidden in ["<script", "<img", "http", "NaN"] {
         assert!(!page.contains(forbidden), "the page contains {forbidden}");
     }
