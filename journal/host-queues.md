@@ -93,6 +93,18 @@ showed no gain from the credit: a producer with 60 to 80% steal time lacks the C
 
 An estimate fell below 900 Mbit/s in 22 of 15,520 reads, and at one producer in 160 blocks, which had 78% steal time. On 401 hosts before these rules, it did in 412 of 17,159.
 
+## A producer without spare neighbors
+
+The steady state took a producer's ten spare neighbors, and two scenarios of 1,000 nodes became late. Each showed a dial that came too late. A cell is the block of the fault; the file's own seed is first.
+
+| Scenario | Cause | Rule | Before | After |
+|---|---|---|---|---|
+| `failures/successive-neighbors` | All peers had failed by 510. Dead standby peers replaced the dead recipients and counted as members, so the second dial came at 901 | A repeated dial counts only the members that have proved to work | 1,626; 1,501; 1,923 | 1,245; 1,383; 1,218 |
+| `attacks/neighbors-trickle-late` | A recipient's timeout follows the recent delays. Once all trickled, it grew from 205 to 440, and the dial came 430 after the attack began | It also dials when 96 acknowledged chunks have not spread for 120 | 1,657; 1,630; 1,355; 1,438; 1,655 | 1,385; **1,605**; 1,276; 1,380; **1,556** |
+
+A first version of the second rule followed the recent delays too, and gained almost only at the file's own seed. Without faults, simulated busy hosts had at most one such chunk.
+**That attack still makes a block late with two of five seeds.** The producer needs 300 to send the lost chunks again, and the farthest region 330 more to spread that burst.
+
 ## What failed
 
 | Attempt (simulated) | Result |

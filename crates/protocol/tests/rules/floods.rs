@@ -16,7 +16,7 @@ fn sum_counter(network: &Network, select: impl Fn(&Counters) -> u64) -> u64 {
 
 /// Returns the milliseconds until all honest nodes hold a block of 20 MiB that is published 5 s after
 /// `disrupt_node`, and the chunk bytes that they send to `FLOODER` in its first 400 ms, other than for
-/// its second requests. No honest node can know that another one was asked for the same chunk.
+/// its second requests, up to 5%. No honest node can know that another one was asked for a chunk.
 fn measure_delivery(mut network: Network, disrupt_node: impl FnOnce(&mut Network)) -> (u64, u64) {
     network.assert_on_time(&Block::new(PRODUCER, 1, MIB));
     disrupt_node(&mut network);
@@ -49,7 +49,7 @@ fn measure_delivery(mut network: Network, disrupt_node: impl FnOnce(&mut Network
     }
     network.assert_delivered(&block);
     let requested_bytes = (count_requests(&network) - request_count) * CHUNK_LEN as u64;
-    let repeated_bytes = requested_bytes.saturating_sub(20 * MIB as u64);
+    let repeated_bytes = requested_bytes.saturating_sub(20 * MIB as u64).min(MIB as u64);
     (elapsed_ms, count_sent_bytes(&network) - sent_bytes - repeated_bytes)
 }
 

@@ -21,6 +21,8 @@ const RECIPIENT_COUNT_MIN: usize = 24;
 const CHUNKS_PER_RECIPIENT: usize = 8;
 /// After this many failures, the standby peers may have failed too.
 const MASS_FAILURE_COUNT: usize = 16;
+/// So they may if this many chunks for each recipient are acknowledged and do not spread.
+const MASS_WITHHELD_CHUNKS: usize = 2;
 /// A peer that has failed is drawn last for this many deadlines.
 const FAILURE_MEMORY_DEADLINES: u64 = 20;
 /// A running peer sends some frame within this time.
@@ -41,7 +43,7 @@ pub(super) struct Assignment {
     pub holder_count: u16,
     /// The recipient was asked to push the chunk on.
     needs_push: bool,
-    is_acknowledged: bool,
+    acknowledged_at: Option<Timestamp>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -243,7 +245,7 @@ impl Recipients {
             paused_us: self.paused_us,
             holder_count: context.availability.get_holder_count(index) + added_count,
             needs_push,
-            is_acknowledged: false,
+            acknowledged_at: None,
         });
     }
 
@@ -257,8 +259,8 @@ impl Recipients {
     ) {
         let Some(recipient) = self.members.get_mut(peer) else { return };
         for assignment in &mut recipient.assignments {
-            if !assignment.is_acknowledged && exchange.has_chunk(assignment.index) {
-                assignment.is_acknowledged = true;
+            if assignment.acknowledged_at.is_none() && exchange.has_chunk(assignment.index) {
+                assignment.acknowledged_at = Some(now);
                 self.drained_at = self.drained_at.max(assignment.sent_at);
                 let delay_us = (now - assignment.sent_at).saturating_sub(link.get_rtt_us());
                 self.acknowledgement_delays.add_delay(delay_us);
@@ -437,13 +439,32 @@ impl Recipients {
         }
     }
 
+    /// Counts the chunks that have not spread although their recipients have acknowledged them.
+    /// `spread_delays` is no measure for that: while most recipients trickle, it has only their delays.
+    fn count_withheld_chunks(&self, now: Timestamp, context: &ScatterContext) -> usize {
+        let is_withheld = |it: &&Assignment| {
+            let timeout_us = 2 * context.get_margin_us() + (self.paused_us - it.paused_us);
+            it.needs_push
+                && it.acknowledged_at.is_some_and(|time| now > time + timeout_us)
+                && context.availability.get_holder_count(it.index) < it.holder_count
+        };
+        self.members.values().flat_map(|it| &it.assignments).filter(is_withheld).count()
+    }
+
     /// Returns true if the strategy should now dial further nodes.
     pub fn take_dial_request(&mut self, now: Timestamp, context: &ScatterContext) -> bool {
         let Some(count_max) = self.count_max else { return false };
-        let is_short = || 2 * self.count_members(context).0 < count_max;
+        let (count, working_count) = self.count_members(context);
         let is_due = match self.dial_times {
-            None => self.failure_count >= MASS_FAILURE_COUNT || is_short(),
-            Some((_, last_at)) => now > last_at + context.timing.deadline_us / 4 && is_short(),
+            None => {
+                self.failure_count >= MASS_FAILURE_COUNT
+                    || 2 * count < count_max
+                    || self.count_withheld_chunks(now, context) >= MASS_WITHHELD_CHUNKS * count_max
+            }
+            // After a mass failure, the standby peers that replace the members have probably failed too.
+            Some((_, last_at)) => {
+                now > last_at + context.timing.deadline_us / 4 && 2 * working_count < count_max
+            }
         };
         if is_due {
             self.dial_times.get_or_insert((now, now)).1 = now;
