@@ -1,8 +1,9 @@
 //! `key generate`, `key encrypt`, `key show`, `key import` and `key export`.
 
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use witness_commitment::PublicKey;
 use witness_relay::Config;
 use witness_relay::keys::{
@@ -89,6 +90,11 @@ impl KeyArguments {
     }
 }
 
+fn is_same_file(first: &Path, second: &Path) -> bool {
+    let read_id = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+    read_id(first).is_some_and(|id| read_id(second) == Some(id))
+}
+
 pub fn run_key_command(command: KeyCommand) -> Result<()> {
     let public_key = match command {
         KeyCommand::Generate { file, secp256k1, password_file } => {
@@ -97,6 +103,12 @@ pub fn run_key_command(command: KeyCommand) -> Result<()> {
             key.get_public_key()
         }
         KeyCommand::Encrypt { file, password_file, old_password_file } => {
+            ensure!(
+                !is_same_file(&file, &password_file),
+                "{} and --password-file {} are the same file: the encryption would replace its password",
+                file.display(),
+                password_file.display()
+            );
             let old_password = read_password_file(old_password_file.as_deref())?;
             encrypt_key_file(&file, old_password.as_ref(), &Password::read(&password_file)?)?
                 .get_public_key()

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::build_command;
+use crate::{build_command, expect_failure, expect_success};
 
 #[test]
 fn no_parse_error_quotes_a_secret() {
@@ -27,5 +27,22 @@ fn no_parse_error_quotes_a_secret() {
             assert!(message.contains("secret"), "{arguments} does not name the file: {message}");
             assert!(!message.contains("3141") && !message.contains("abab"), "{message}");
         }
+    }
+}
+
+#[test]
+fn no_command_replaces_its_password_file() {
+    let directory = tempfile::tempdir().unwrap();
+    expect_success(&mut build_command(&directory, "key generate own.key"));
+    std::os::unix::fs::symlink("own.key", directory.path().join("link")).unwrap();
+    let expected = fs::read(directory.path().join("own.key")).unwrap();
+    for (arguments, expected_message) in [
+        ("key encrypt own.key --password-file own.key", "are the same file"),
+        ("key encrypt own.key --password-file link", "are the same file"),
+        ("key encrypt link --password-file ./own.key", "are the same file"),
+        ("key generate own.key --password-file own.key", "cannot create"),
+    ] {
+        expect_failure(&mut build_command(&directory, arguments), 1, expected_message);
+        assert_eq!(fs::read(directory.path().join("own.key")).unwrap(), expected);
     }
 }
