@@ -64,7 +64,10 @@ pub(super) async fn import_witness(
     };
     let supplied = query.signature.map(|signature| Announcement { commitment, signature });
     let supplied = supplied.map(|it| it.verify(&chain_id)).transpose().map_err(|_| {
-        describe_conflict(format!("the signature is not that of producer {producer} for them"))
+        describe_conflict(format!(
+            "the signature does not cover them: they differ from the signed witness_root, or the \
+             signer is not the scheduled producer {producer}"
+        ))
     })?;
     let accepted = wait_for_commitment(&api, block, supplied, wait.compute_deadline()).await?;
     if accepted.commitment != commitment {

@@ -15,6 +15,7 @@ use serde::Serialize;
 use witness_client::Client;
 use witness_client::history::RangeWitness;
 use witness_client::types::{CommitmentBody, Hash, PostedHeader};
+use witness_commitment::Commitment;
 use witness_relay::files::read_text;
 
 use super::connection::ConnectionArguments;
@@ -31,7 +32,7 @@ pub struct SyncArguments {
     first_height: u64,
     /// The highest height to read
     last_height: u64,
-    /// Write each witness and its commitment here. The command skips those that the directory has
+    /// Write each witness and its commitment here. The command skips intact files that match --headers
     #[arg(long, short, value_name = "DIRECTORY")]
     output_directory: PathBuf,
     /// A JSON list of the blocks' headers, as for POST /v1/headers. Default: the relay's headers
@@ -94,21 +95,15 @@ pub async fn sync_witnesses(arguments: SyncArguments) -> Result<()> {
     client.check_health().await?;
     let describe_failure = || format!("cannot write {}", output_directory.display());
     fs::create_dir_all(output_directory).with_context(describe_failure)?;
-    let mut present_heights = Vec::new();
-    for path in list_witness_files(output_directory)? {
-        if let Some((height, block_hash)) = parse_file_name(&path)
-            && (*first_height..=*last_height).contains(&height)
-            && headers.get(&height).is_none_or(|header| header.block_hash == block_hash)
-            && is_complete(&path)
-        {
-            present_heights.push(height);
-        }
-    }
-    present_heights.sort_unstable();
-    present_heights.dedup();
-    let mut summary = Summary { skipped_count: present_heights.len() as u64, ..Summary::default() };
     let progress = create_progress_bar((last_height - first_height).saturating_add(1));
-    progress.inc(summary.skipped_count);
+    // A height without a header is read again: only the relay can tell which block it has now.
+    let present_heights: Vec<u64> = headers
+        .range(first_height..=last_height)
+        .filter(|(_, header)| has_witness(output_directory, header))
+        .map(|(height, _)| *height)
+        .inspect(|_| progress.inc(1))
+        .collect();
+    let mut summary = Summary { skipped_count: present_heights.len() as u64, ..Summary::default() };
     progress.reset_eta();
     // Each gap lies between two present heights, or one of them and an end of the range.
     let starts = present_heights.iter().map(|height| height.checked_add(1));
@@ -146,11 +141,15 @@ fn read_headers(path: &Path) -> Result<BTreeMap<u64, PostedHeader>> {
 /// The witness gets its name last, and only when it is complete.
 fn write_witness(directory: &Path, witness: &RangeWitness) -> Result<()> {
     let commitment = &witness.commitment.announcement.commitment;
-    let stem = directory.join(format!("{}-{}", commitment.height, commitment.block_hash));
-    fs::write(stem.with_extension("json"), serde_json::to_vec(&witness.commitment)?)?;
-    let partial_path = stem.with_extension("partial");
+    let path = build_witness_path(directory, commitment.height, commitment.block_hash);
+    fs::write(path.with_extension("json"), serde_json::to_vec(&witness.commitment)?)?;
+    let partial_path = path.with_extension("partial");
     File::create(&partial_path)?.write_all(&witness.bytes)?;
-    Ok(fs::rename(partial_path, stem.with_extension(WITNESS_EXTENSION))?)
+    Ok(fs::rename(partial_path, path)?)
+}
+
+fn build_witness_path(directory: &Path, height: u64, block_hash: Hash) -> PathBuf {
+    directory.join(format!("{height}-{block_hash}.{WITNESS_EXTENSION}"))
 }
 
 fn list_witness_files(directory: &Path) -> Result<Vec<PathBuf>> {
@@ -171,14 +170,21 @@ fn parse_file_name(path: &Path) -> Option<(u64, Hash)> {
 fn read_commitment(path: &Path) -> Result<Option<CommitmentBody>> {
     let path = path.with_extension("json");
     let read = || serde_json::from_str(&read_text(&path)?).context(path.display().to_string());
-    path.exists().then(read).transpose()
+    path.is_file().then(read).transpose()
 }
 
-/// A power loss can leave a file that has its name and not its bytes.
-fn is_complete(path: &Path) -> bool {
-    let expected_len = read_commitment(path).ok().flatten();
-    let expected_len = expected_len.map(|body| body.announcement.commitment.witness_len);
-    path.metadata().is_ok_and(|metadata| Some(metadata.len()) == expected_len)
+/// Returns whether `directory` has a signed commitment that matches `header`, and a file with its root.
+fn has_witness(directory: &Path, header: &PostedHeader) -> bool {
+    let path = build_witness_path(directory, header.height, header.block_hash);
+    let Ok(Some(body)) = read_commitment(&path) else { return false };
+    let Commitment { height, block_hash, producer, witness_root, .. } =
+        body.announcement.commitment;
+    let hash_file = |file| Ok(blake3::Hasher::new().update_reader(file)?.finalize());
+    (height, block_hash, producer) == (header.height, header.block_hash, header.producer)
+        && header.witness_root.is_none_or(|root| root == witness_root)
+        && body.announcement.verify(&body.chain_id).is_ok()
+        && path.is_file()
+        && File::open(&path).and_then(hash_file).is_ok_and(|hash| hash == witness_root.0)
 }
 
 pub async fn import_witnesses(arguments: ImportArguments) -> Result<()> {
@@ -192,7 +198,8 @@ pub async fn import_witnesses(arguments: ImportArguments) -> Result<()> {
     let timeout = Duration::from_millis(arguments.timeout_ms);
     let (progress, mut summary) = (create_progress_bar(paths.len() as u64), Summary::default());
     let import = async |path: &PathBuf| {
-        import_file(&client, path, timeout).await.with_context(|| path.display().to_string())
+        let format_path = || path.display().to_string().replace(char::is_control, "?");
+        import_file(&client, path, timeout).await.with_context(format_path)
     };
     let mut results =
         futures_util::stream::iter(&paths).map(import).buffered(CONCURRENT_IMPORTS_MAX);
@@ -218,6 +225,7 @@ pub async fn import_witnesses(arguments: ImportArguments) -> Result<()> {
 
 /// Returns the length of the witness.
 async fn import_file(client: &Client, path: &Path, timeout: Duration) -> Result<u64> {
+    ensure!(path.metadata()?.is_file(), "expected a regular file");
     let (height, block_hash) = parse_file_name(path)
         .with_context(|| format!("expected the name HEIGHT-BLOCK_HASH.{WITNESS_EXTENSION}"))?;
     let signature = read_commitment(path)?.map(|body| body.announcement.signature);

@@ -302,3 +302,60 @@ async fn sync_command_resumes_and_its_directory_can_be_imported() {
     assert!(output.contains(&blocks[0].hash.to_string()), "{output}");
     assert_reads(&mut open_range(&target[0], &blocks[1..], TIMEOUT), &blocks[1..]).await;
 }
+
+#[tokio::test]
+async fn sync_command_skips_only_intact_witnesses_of_the_given_headers() {
+    let (network, blocks) = (Network::start_line(1).await, generate_blocks(2));
+    let (node, block) = (&network[0], &blocks[0]);
+    publish_blocks(node, &blocks[..1]).await;
+    let run_sync = |header: PostedHeader| {
+        fs::write(node.directory.join("headers.json"), json!([header]).to_string()).unwrap();
+        run_command(node, "sync 1 1 -o backup --headers headers.json --timeout-ms 1500")
+    };
+    let header = PostedHeader::from(block.get_header());
+    assert_eq!(run_sync(header).0, 0);
+    let path = node.directory.join(format!("backup/1-{}.witness", block.hash));
+    fs::write(&path, block.with_other_witness().witness).unwrap();
+    assert_eq!(run_sync(header).0, 0);
+    assert!(fs::read(&path).unwrap() == block.witness, "the corrupt file remains");
+
+    let other_producer = witness_relay::keys::generate_key(false).unwrap().get_public_key();
+    for other_header in [
+        PostedHeader { producer: other_producer, ..header },
+        PostedHeader { witness_root: Some(blocks[1].hash), ..header },
+    ] {
+        let (exit_code, output) = run_sync(other_header);
+        assert_ne!(exit_code, 0, "{output}");
+    }
+}
+
+#[tokio::test]
+async fn sync_command_without_headers_reads_the_new_branch_after_a_rollback() {
+    let (mut network, blocks) = (Network::start_line(1).await, generate_blocks(2));
+    let sibling = Block { hash: blocks[1].hash, ..blocks[0].with_other_witness() };
+    publish_blocks(&network[0], &[blocks[0].clone(), sibling.clone()]).await;
+    network[0].post_header(&blocks[0]).await;
+    assert_eq!(run_command(&network[0], "sync 1 1 -o backup").0, 0);
+    network[0].roll_back(0).await;
+    network[0].post_header(&sibling).await;
+    let (exit_code, output) = run_command(&network[0], "sync 1 1 -o backup");
+    assert!(exit_code == 0 && output.starts_with("Read 1 witnesses"), "{output}");
+    for block in [&blocks[0], &sibling] {
+        let path = network[0].directory.join(format!("backup/1-{}.witness", block.hash));
+        assert!(fs::read(path).unwrap() == block.witness);
+    }
+}
+
+#[tokio::test]
+async fn import_command_reports_invalid_paths_without_control_characters() {
+    let network = Network::start_line(1).await;
+    let (_, output) = run_command(&network[0], "import missing");
+    assert!(output.contains("missing: No such file"), "{output}");
+    let backup = network[0].directory.join("backup");
+    fs::create_dir(&backup).unwrap();
+    fs::write(backup.join("1-\u{1b}[31m.witness"), "bytes").unwrap();
+    let fifo_path = backup.join(format!("1-{}.witness", Block::generate(1, 1).hash));
+    rustix::fs::mkfifoat(rustix::fs::CWD, fifo_path, 0o600.into()).unwrap();
+    let (_, output) = run_command(&network[0], "import backup");
+    assert!(output.contains("1-?[31m.witness") && output.contains("regular file"), "{output}");
+}
