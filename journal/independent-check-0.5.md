@@ -28,9 +28,11 @@ A recorder and a checker in Python share no code with the testnet. Each relay ra
 Other work kept the load average between 40 and 190. A typical network had 20 relays: ten roster nodes with two archives, a joining node, two sentries with two private nodes,
 and a follower group of five. Caches, retention, I/O threads and shared buffers varied by node. Validators followed the five rules over plain HTTP, or used the Python session.
 
-Blocks of 17 bytes to 3 MiB came every 0.2 or 0.6 s, with reorgs, failovers, rollbacks and roster changes. Four runs had 20 to 60 MiB. Ranges, imports, reports, `doctor` and aborted reads ran beside them.
+Blocks of 17 bytes to 3 MiB came every 0.2 or 0.6 s, with reorgs, failovers, rollbacks and roster changes. Five runs had 20 to 60 MiB. Ranges, imports, reports, `doctor` and aborted reads ran beside them.
 Up to a fifth of the nodes, or half in three runs, were killed, stopped, paused, cut off, given 1% of a core, a lossy link or a full disk, or lost their directory, store or signing record, or got an old copy of them.
 A second relay with a producer's key equivocated. Two patched relays corrupted every third chunk, and sent unrequested padding.
+
+In one run the recorder's session validators stopped at an equivocation, because they did not pin. It was repeated with that corrected.
 
 The checks can fail: 18 wrong records that were added to a history were each reported. Without its list of hostile nodes, the checker reports their blame as wrong.
 
@@ -48,7 +50,7 @@ The checks can fail: 18 wrong records that were added to a history were each rep
 The late reads say little. 202 are from the runs with large witnesses, one of which exceeded the machine's capacity on purpose. Without faults, 67 of 240 such reads were late, up to 7.9 s.
 On 8 cores at a high priority that run had none of 160, and the worst took 0.71 s. With small witnesses the worst took 2.9 s, and 2.1 s without faults.
 
-In 300 s with 1,104 blocks and 28 rollbacks, file descriptors stayed constant. Memory grew by 4 to 8 MiB after the cache had filled; the run was too short to show where that ends.
+In 300 s with 1,408 blocks and 33 rollbacks, file descriptors stayed within 2 of their count. Memory grew by 4 to 11 MiB after the cache had filled; the run was too short to show where that ends.
 A primary and a standby raced with different bytes through one signer, during 138 kills: none of 391 blocks was signed twice.
 
 **A holder of an earlier release.** With a holder of 0.3.0, 7,000 blocks of another signer and a round trip of 250 ms, `8badacad` delivered a second witness if the header came late.
@@ -83,7 +85,7 @@ The stall first looked like a regression, because two older builds passed 24 ran
 | `assert_lost_choice_is_recovered` | Stricter: the same assertions, after a decision, and one expected failure fewer |
 | The view's limit; the root before catch-up; extension names; substitutes; paced offers; starved hosts | As strict for the present rules |
 | The template's defaults | Slightly weaker: it no longer shows that `retention_blocks` and `disk_cache_mib` are unset by default |
-| `assert_no_delay` in `floods.rs` (`d4276072`) | **Weaker:** it subtracts a flooder's repeated requests without a limit, so a second whole copy would pass. The excess that prompted it was 3 chunks |
+| `assert_no_delay` in `floods.rs` (`d4276072`) | **Weaker by 5%.** At first it subtracted a flooder's repeated requests without a limit, so a second whole copy passed. `847bf025` limits that to 16 chunks; the excess has grown from 3 to 13 |
 
 These verdicts are from reading the changes.
 
