@@ -35,7 +35,7 @@ A publish returned once its witness was on disk. Beyond the memory cache, the wa
 | Wait for at most `timeout_ms` | Its default is 0, so most programs would get no backpressure |
 | **A witness keeps its part of the upload budget while it is held back** | Chosen. Uploads already wait for that budget, in order, and no call gets a new result |
 
-A scatter that no peer takes ends after its stall timeout, so a producer that is cut off does not wait for long. Only a majority of its peers can hold a witness back.
+A scatter that no peer takes ends after its stall timeout, so a producer that is cut off does not wait for long. The first version also made a relay without peers wait, for up to a deadline. Only a majority of its peers can hold a witness back.
 
 One idle machine (32 AMD EPYC cores), a line of three relays, four alternating runs of `witness-api-benchmark --parts throughput`. Both changes together:
 

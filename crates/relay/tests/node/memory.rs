@@ -41,3 +41,16 @@ async fn backlog_delays_a_publish_only_while_a_peer_takes_the_earlier_witnesses(
         network[0].assert_delivers(block).await;
     }
 }
+
+/// A scatter waits for its first peer for one deadline, which is longer than the test's timeout.
+#[tokio::test]
+async fn relay_without_peers_has_no_backlog() {
+    let mut network = Network::create(1);
+    network[0].config.network.deadline_ms = Some(60_000);
+    network.start_all().await;
+    for height in 1..=5 {
+        let block = Block::generate(height, 45 << 20);
+        let publish = network[0].publish_witness(&block);
+        tokio::time::timeout(Duration::from_secs(30), publish).await.unwrap().unwrap();
+    }
+}

@@ -21,7 +21,9 @@ impl<S: ChunkScheme> Transfers<S> {
 
     /// Returns true while a published witness waits for the peers to finish earlier ones.
     pub fn is_held_back(&self, id: &CommitmentId) -> bool {
-        self.table.find_transfer(id).is_some_and(|it| it.is_held_back && it.scatter.is_some())
+        let has_peer = self.outbox.links.list_links().next().is_some();
+        let transfer = self.table.find_transfer(id).filter(|_| has_peer);
+        transfer.is_some_and(|it| it.is_held_back && it.scatter.is_some())
     }
 
     pub fn is_stored(&self, id: &CommitmentId) -> bool {
