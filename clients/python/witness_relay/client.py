@@ -186,15 +186,21 @@ def parse_error(status: int, body: Any) -> RelayError:
     return RelayError(f"invalid response from the relay: HTTP {status} without an error's fields")
 
 
+class WitnessMemory(bytearray):
+    """Memory that this client has allocated, so a view of its start may grow to all of it."""
+
+
 def read_witness(
     response: HTTPResponse, witness_len: object, buffer: memoryview | None
 ) -> memoryview:
-    """Read exactly `witness_len` bytes, into the object behind `buffer` if that is long enough."""
+    """Read exactly `witness_len` bytes, into `buffer` if that is long enough."""
     # Without a length, a truncated body can end like a complete one.
     if not (isinstance(witness_len, int) and 0 < witness_len <= WITNESS_LEN_MAX):
         raise RelayError(f"invalid response from the relay: the witness's length is {witness_len}")
-    if buffer is None or len(buffer := memoryview(buffer.obj)) < witness_len:
-        buffer = memoryview(bytearray(witness_len))
+    if buffer is not None and isinstance(buffer.obj, WitnessMemory):
+        buffer = memoryview(buffer.obj)
+    if buffer is None or len(buffer) < witness_len:
+        buffer = memoryview(WitnessMemory(witness_len))
     # `readinto` reports the end of the connection only by its result.
     if (byte_count := response.readinto(buffer[:witness_len])) != witness_len:
         raise RelayError(f"the response ended after {byte_count} of {witness_len} bytes", True)
