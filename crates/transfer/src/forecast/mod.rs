@@ -220,7 +220,11 @@ impl Transfer {
                 || (source.has_failed_probe && self.scatter.is_some());
             self.queue.set_deferred(peer, is_slow);
             let exchange = self.availability.find_exchange(peer).expect("peer was listed");
-            let missing_count = dues.len() as u32 - exchange.get_offered_count();
+            // An origin that has every chunk requests only probes, which must not wait in a queue.
+            let missing_count = match exchange.is_origin() && exchange.is_complete() {
+                true => u32::MAX,
+                false => dues.len() as u32 - exchange.get_offered_count(),
+            };
             self.queue.get_priority_mut(peer).update_base(
                 missing_count,
                 chunk_us,

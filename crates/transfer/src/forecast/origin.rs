@@ -1,32 +1,32 @@
 //! An origin in a fixed mesh chooses each chunk's recipient ahead of time, and forecasts the chunk
-//! to that peer. It requests a few chunks back from each peer, which shows whether the peer uploads.
+//! to that peer. It regularly requests a chunk back from each peer. Such a *probe* shows whether the
+//! peer still uploads, and up to which chunk it has done so.
 //!
 //! Constants that end in `QUEUES` are multiples of `queue_us`.
 
-use witness_commitment::CHUNK_LEN;
+use witness_commitment::{CHUNK_LEN, CommitmentId};
 use witness_link::{INBOUND, Link, Links, OUTBOUND, Timing};
 use witness_primitives::{PeerKey, PeerMap, Timestamp};
 use witness_wire::{ChunkScheme, Delivery};
 
-use super::Arrival;
-use super::Sources;
+use super::peer::PeerForecast;
+use super::source::Source;
+use super::{Arrival, Sources};
 use crate::outbox::Outbox;
 use crate::scatter::{self, Scatter};
 use crate::send_queue::SendQueue;
 use crate::transfer::Transfer;
 
-/// The last of a peer's first this many chunks is the probe.
+/// The last of a peer's first this many chunks is the first probe.
 const PROBE_CHUNK_COUNT: u32 = 4;
-/// The last of this many chunks is requested back too, without a timer. It shows a peer that has
-/// begun to alter chunks, whose first copies reach nobody.
-const LATER_PROBE_CHUNK_COUNTS: [u32; 2] = [16, 64];
+/// The time between the sends of two probes to one peer.
+const PROBE_INTERVAL_QUEUES: f64 = 5.0;
 /// A smaller witness has been sent before a probe returns.
 const PROBED_WITNESS_CHUNKS_MIN: usize = 64;
 /// The reply counts as wasted, so a probe must leave the peer this many chunks of its allowance.
 const RESERVED_ALLOWANCE_COUNT: usize = 96;
-/// A later probe must leave this many, which is the whole allowance without earned credit. So it
-/// never takes that of the first probes.
-const LATER_RESERVED_ALLOWANCE_COUNT: usize = 128;
+/// A later probe must leave this many, so that each witness of a long turn has its first probe.
+const LATER_RESERVED_ALLOWANCE_COUNT: usize = 112;
 /// A probe is overdue this long after the peer has offered the chunk.
 const PROBE_QUEUES: f64 = 2.1;
 /// An origin plans this much further ahead than other nodes.
@@ -60,8 +60,12 @@ struct Assignment {
 #[derive(Debug, Default)]
 struct Recipient {
     assigned_count: u32,
-    /// The chunk that was requested back, until it arrives.
-    probe_index: Option<u32>,
+    /// The chunks that were requested back, until they arrive.
+    probe_indexes: Vec<u32>,
+    /// The chunk that is sent at this time is the next probe.
+    next_probe_at: f64,
+    /// When the latest probe was sent that has returned in time.
+    verified_at: f64,
 }
 
 #[derive(Debug, Default)]
@@ -79,6 +83,40 @@ pub(crate) struct OriginPlan {
 
 fn is_recipient(link: &Link) -> bool {
     scatter::is_target(link) || (link.exchanges_forecasts() && link.get_policy().is_scatter_target)
+}
+
+impl Recipient {
+    /// Ends the probes of witness `id` that have returned, and sets `source.has_failed_probe`.
+    fn check_probes(
+        &mut self,
+        (id, assignments): (CommitmentId, &[Option<Assignment>]),
+        forecast: &PeerForecast,
+        source: &mut Source,
+        link: &Link,
+        timing: &Timing,
+    ) {
+        let queue_us = timing.queue_us as f64;
+        self.probe_indexes.retain(|&index| {
+            if !forecast.is_held(index) {
+                return true;
+            }
+            let due_at =
+                forecast.get_arrival(index).time + PROBE_QUEUES * queue_us + source.get_delay_us();
+            let overdue_us = link.get_heard_time() as f64 - due_at;
+            if source.requests.iter().any(|it| it.id == id && it.index == index) {
+                source.has_failed_probe |= overdue_us > 0.0;
+                return true;
+            }
+            source.has_failed_probe = overdue_us > 2.0 * queue_us;
+            if let Some(assignment) = assignments[index as usize]
+                && assignment.is_sent
+                && !source.has_failed_probe
+            {
+                self.verified_at = assignment.send_at;
+            }
+            false
+        });
+    }
 }
 
 impl OriginPlan {
@@ -153,10 +191,10 @@ impl Transfer {
         let peers = self.list_responsive(now as f64, sources, links, timing);
         self.forecasts.origin.has_recipient = !peers.is_empty();
         self.revoke_assignments(now, &peers, sources, links, timing);
-        for (peer, index, is_timed) in self.assign_chunks(now, &peers, sources, links, timing) {
+        for (peer, index, is_first) in self.assign_chunks(now, &peers, sources, links, timing) {
             let (source, link) = (sources.get_source(peer), &outbox.links[peer]);
             let reserved_count =
-                if is_timed { RESERVED_ALLOWANCE_COUNT } else { LATER_RESERVED_ALLOWANCE_COUNT };
+                if is_first { RESERVED_ALLOWANCE_COUNT } else { LATER_RESERVED_ALLOWANCE_COUNT };
             // In slow start, the reply would hold up the peer's requests for several round trips.
             if link.exchanges_forecasts()
                 && chunk_count >= PROBED_WITNESS_CHUNKS_MIN
@@ -164,9 +202,7 @@ impl Transfer {
                 && link.get_allowance_count() > reserved_count + source.requests.len()
             {
                 source.add_probe(self.id, index);
-                if is_timed {
-                    self.forecasts.origin.recipients[peer].probe_index = Some(index);
-                }
+                self.forecasts.origin.recipients[peer].probe_indexes.push(index);
                 self.send_request(now, peer, vec![index], outbox);
             }
         }
@@ -189,18 +225,9 @@ impl Transfer {
             }
             let recipient = self.forecasts.origin.recipients.entry(peer);
             let recipient = recipient.expect("peer is connected").or_default();
-            if let Some((index, state)) = recipient.probe_index.zip(self.forecasts.peers.get(peer))
-                && state.is_held(index)
-            {
-                let due_at =
-                    state.get_arrival(index).time + PROBE_QUEUES * queue_us + source.get_delay_us();
-                let overdue_us = link.get_heard_time() as f64 - due_at;
-                if source.requests.iter().any(|it| it.id == self.id && it.index == index) {
-                    source.has_failed_probe |= overdue_us > 0.0;
-                } else {
-                    source.has_failed_probe = overdue_us > 2.0 * queue_us;
-                    recipient.probe_index = None;
-                }
+            if let Some(forecast) = self.forecasts.peers.get(peer) {
+                let assignments = &self.forecasts.origin.assignments;
+                recipient.check_probes((self.id, assignments), forecast, source, link, timing);
             }
             let asked_at = self.forecasts.opened_at + link.get_rtt_us() as f64;
             peers.push(peer);
@@ -229,8 +256,8 @@ impl Transfer {
             let Some(Assignment { peer, planned_at, send_at, is_sent, .. }) = *slot else {
                 continue;
             };
-            let is_probe =
-                plan.recipients.get(peer).is_some_and(|it| it.probe_index == Some(index));
+            let recipient = plan.recipients.get(peer);
+            let is_probe = recipient.is_some_and(|it| it.probe_indexes.contains(&index));
             let is_overdue = !is_sent && now as f64 > planned_at + OVERDUE_QUEUES * queue_us;
             let is_valid = peers.contains(&peer) || (is_probe && !is_sent);
             if is_valid && (!is_overdue || peers == [peer]) {
@@ -245,15 +272,19 @@ impl Transfer {
                     && exchange.is_some_and(|it| !it.is_excluded() && !it.is_complete())
                     && forwarded_at < link.get_heard_time() as f64
             });
+            // So has any peer before a probe that it returned.
+            let is_verified =
+                recipient.is_some_and(|it| send_at + FORWARD_QUEUES * queue_us < it.verified_at);
             let mut exchanges = peers.iter().filter_map(|it| availability.find_exchange(*it));
-            if is_sent && !was_forwarded && !exchanges.any(|it| it.has_chunk(index)) {
+            if is_sent && !was_forwarded && !is_verified && !exchanges.any(|it| it.has_chunk(index))
+            {
                 scatter.add_chunk(now, index);
             }
         }
     }
 
     /// Updates the send times, and gives each free chunk within the lead time to the cheapest of
-    /// `peers`. Returns the chunks that are to be requested back, and whether each reply is timed.
+    /// `peers`. Returns the chunks that are to be requested back, and whether each is its peer's first.
     fn assign_chunks(
         &mut self,
         now: Timestamp,
@@ -307,10 +338,11 @@ impl Transfer {
             *slot =
                 Some(Assignment { peer, planned_at: send_at, send_at, is_sent: false, needs_push });
             plan.generations[index as usize] = plan.generations[index as usize].saturating_add(1);
-            plan.recipients[peer].assigned_count += 1;
-            let count = plan.recipients[peer].assigned_count;
-            if count == PROBE_CHUNK_COUNT || LATER_PROBE_CHUNK_COUNTS.contains(&count) {
-                probes.push((peer, index, count == PROBE_CHUNK_COUNT));
+            let recipient = &mut plan.recipients[peer];
+            recipient.assigned_count += 1;
+            if recipient.assigned_count >= PROBE_CHUNK_COUNT && send_at >= recipient.next_probe_at {
+                recipient.next_probe_at = send_at + PROBE_INTERVAL_QUEUES * queue_us;
+                probes.push((peer, index, recipient.assigned_count == PROBE_CHUNK_COUNT));
             }
         }
         let copies_us =
