@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use witness_commitment::PublicKey;
 use witness_link::{Link, Links, OUTBOUND, ServiceClass, Timing};
 use witness_primitives::{PeerKey, PeerMap, Timestamp};
-use witness_wire::ChunkSet;
+use witness_wire::{ChunkSet, Delivery};
 
 use crate::availability::Availability;
 use crate::forecast::ReplyPriority;
@@ -18,6 +18,10 @@ const LAG_CHUNK_COUNT: u32 = 24;
 const LONG_TURN_LEN: usize = 4;
 /// Any peer can claim to lag, so its long turns end once it was sent one chunk in this many.
 const LONG_TURN_DIVISOR: u32 = 8;
+/// With this many requests of private peers waiting, the uplink has no room for a chunk's pushes.
+const PRIVATE_BACKLOG_COUNT: usize = 12;
+/// Each earlier push to a peer counts as this much of its round trip, when a delegate is chosen.
+const DELEGATE_PUSH_US: u64 = 2000;
 
 #[derive(Debug, Default)]
 struct Client {
@@ -72,7 +76,7 @@ pub(crate) struct ReplyFilter {
 
 #[derive(Debug, Default)]
 pub(crate) struct SendQueue {
-    pushes: VecDeque<(PeerKey, u32)>,
+    pushes: VecDeque<(PeerKey, u32, Delivery)>,
     /// The peer that announced the witness first, which is most likely its origin.
     first_announcer: Option<PeerKey>,
     /// The pushes for the chunks of all other peers, and for those of `first_announcer`. Any peer can
@@ -101,7 +105,7 @@ impl SendQueue {
     pub fn remove_peer(&mut self, peer: PeerKey) {
         self.clients.remove(peer);
         self.end_idle_turn(peer);
-        self.pushes.retain(|(other, _)| *other != peer);
+        self.pushes.retain(|(other, ..)| *other != peer);
     }
 
     fn add_turn(&mut self, peer: PeerKey, is_private: bool) {
@@ -270,23 +274,34 @@ impl SendQueue {
         })
     }
 
+    /// Returns true if private peers wait for this node's uplink, and not for their own connections.
+    fn has_private_backlog(&self, links: &Links) -> bool {
+        let peers = self.turns.range(..self.private_turn_count);
+        let unblocked = peers.filter(|peer| !links[**peer].is_blocked());
+        unblocked.map(|peer| self.clients[*peer].requests.len()).sum::<usize>()
+            >= PRIVATE_BACKLOG_COUNT
+    }
+
     /// Returns true if a chunk that this node holds waits for a blocked connection.
     pub fn has_blocked_chunk(&self, availability: &Availability, links: &Links) -> bool {
         let is_ready = |peer: PeerKey| self.clients[peer].list_ready(availability).next().is_some();
         self.turns.iter().any(|peer| links[*peer].is_blocked() && is_ready(*peer))
-            || self.pushes.iter().any(|(peer, _)| links[*peer].is_blocked())
+            || self.pushes.iter().any(|(peer, ..)| links[*peer].is_blocked())
     }
 
     /// Iterates over the chunks that are pending, with their peers.
     pub fn list_pending_chunks(&self, links: &Links) -> impl Iterator<Item = (PeerKey, u32)> {
         let clients = self.list_competing(links);
         let requests = clients.flat_map(|(peer, it)| it.requests.iter().map(move |it| (peer, *it)));
-        requests.chain(self.pushes.iter().copied())
+        requests.chain(self.pushes.iter().map(|&(peer, index, _)| (peer, index)))
     }
 
     /// Queues a chunk for some peers of each push group, the farthest first. Peers take turns, and those that
     /// have fallen behind or pass nothing on are passed over.
     /// With `regional_count`, it goes only to that many near peers.
+    /// Queues a chunk for some peers of each push group, the farthest first. Peers take turns, and those whose offers have fallen behind are passed over.
+    /// With `regional_count`, it goes only to that many near peers. A sentry whose private peers need its
+    /// uplink scatters the chunk to one near peer instead, which pushes it in the sentry's place.
     pub fn add_pushes(
         &mut self,
         now: Timestamp,
@@ -315,6 +330,15 @@ impl SendQueue {
                 candidates.push((group, is_behind, client.map_or(0, |it| it.push_count), peer));
             }
         }
+        let mut delivery = Delivery::Push;
+        if regional_count.is_none() && self.has_private_backlog(links) {
+            let delegate = candidates.iter().copied().min_by_key(|&(_, is_behind, count, peer)| {
+                let is_deferred = self.clients.get(peer).is_some_and(|it| it.is_deferred);
+                let cost_us = links[peer].get_rtt_us() + DELEGATE_PUSH_US * u64::from(count);
+                (is_deferred, is_behind, cost_us)
+            });
+            (candidates, delivery) = (Vec::from_iter(delegate), Delivery::Scatter);
+        }
         candidates.sort_unstable();
         let groups = candidates.chunk_by(|first, second| first.0 == second.0);
         let mut targets: Vec<_> = groups
@@ -333,7 +357,7 @@ impl SendQueue {
         *push_count += targets.len() as u32;
         self.source_push_counts.insert(identity, source_count + targets.len() as u32);
         targets.iter().for_each(|peer| self.get_client(*peer).push_count += 1);
-        self.pushes.extend(targets.into_iter().map(|peer| (peer, index)));
+        self.pushes.extend(targets.into_iter().map(|peer| (peer, index, delivery)));
     }
 
     /// Returns the oldest push that its peer can take and still lacks.
@@ -341,13 +365,13 @@ impl SendQueue {
         &mut self,
         availability: &Availability,
         links: &Links,
-    ) -> Option<(PeerKey, u32)> {
+    ) -> Option<(PeerKey, u32, Delivery)> {
         loop {
-            let position = self.pushes.iter().position(|(peer, _)| !links[*peer].is_blocked())?;
-            let (peer, index) = self.pushes.remove(position)?;
+            let position = self.pushes.iter().position(|(peer, ..)| !links[*peer].is_blocked())?;
+            let (peer, index, delivery) = self.pushes.remove(position)?;
             let is_needed = availability.find_exchange(peer).is_some_and(|it| !it.has_chunk(index));
             if is_needed && links[peer].has_forwarding_credit() && self.assign_chunk(peer, index) {
-                return Some((peer, index));
+                return Some((peer, index, delivery));
             }
         }
     }

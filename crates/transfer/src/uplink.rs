@@ -196,7 +196,7 @@ impl Uplink {
         let selected = match work {
             Work::Push => queue
                 .pop_push(availability, links)
-                .and_then(|(peer, index)| Some((peer, Delivery::Push, get_chunk(index)?))),
+                .and_then(|(peer, index, delivery)| Some((peer, delivery, get_chunk(index)?))),
             Work::Reply(filter) => queue
                 .pop_reply(now, filter, availability, links, get_chunk)
                 .map(|(peer, chunk)| (peer, Delivery::Reply, chunk)),
