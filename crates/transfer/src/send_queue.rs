@@ -91,6 +91,8 @@ pub(crate) struct SendQueue {
     /// The peers with open requests, in the order of their next turns. The private peers come first.
     turns: VecDeque<PeerKey>,
     private_turn_count: usize,
+    /// The chunks that come from an origin in a fixed mesh, until this node has replied with them once.
+    first_copies: ChunkSet,
 }
 
 impl SendQueue {
@@ -171,6 +173,19 @@ impl SendQueue {
 
     pub fn get_priority_mut(&mut self, peer: PeerKey) -> &mut ReplyPriority {
         self.get_client(peer).priority.get_or_insert_default()
+    }
+
+    /// Sets whether chunk `index` is expected from an origin. No other node can then pass it on,
+    /// so its first reply precedes those of all other chunks.
+    pub fn set_first_copy(&mut self, index: u32, is_first_copy: bool) {
+        match is_first_copy {
+            true => self.first_copies.insert(index),
+            false => self.first_copies.remove(index),
+        };
+    }
+
+    pub fn is_first_copy(&self, index: u32) -> bool {
+        self.first_copies.contains(index)
     }
 
     pub fn find_priority(&self, peer: PeerKey) -> Option<&ReplyPriority> {
@@ -430,12 +445,14 @@ impl SendQueue {
                     )
                 }))
             });
-            let (_, peer, position, index) =
-                ranked.flatten().max_by(|first, second| first.0.total_cmp(&second.0))?;
+            let (_, peer, position, index) = ranked.flatten().max_by(|first, second| {
+                (self.is_first_copy(first.3).cmp(&self.is_first_copy(second.3)))
+                    .then(first.0.total_cmp(&second.0))
+            })?;
             reply = get_chunk(index).map_or(reply, |chunk| (peer, position, chunk));
         }
         let (peer, position, chunk) = reply;
-        self.clients[peer].requests.remove(position);
+        self.first_copies.remove(self.clients[peer].requests.remove(position)?);
         let (turn_peer, is_private) = self.remove_turn(turn_position)?;
         if self.keeps_turn(turn_peer, availability, links) {
             self.turns.insert(self.private_turn_count, turn_peer);

@@ -213,6 +213,9 @@ impl Transfer {
         }
         let (dues, changes) = planner.finish_round();
         self.record_advertised_arrivals(now, &dues, timing);
+        for (index, due) in (0..).zip(&dues).filter_map(|(index, due)| Some((index, (*due)?))) {
+            self.queue.set_first_copy(index, self.forecasts.peers[due.peer].was_origin);
+        }
         let chunk_us = CHUNK_LEN as f64 / links.get_uplink_bytes_per_us();
         for &peer in &peers {
             let source = sources.get_source(peer);

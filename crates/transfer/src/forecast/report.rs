@@ -4,7 +4,7 @@
 use witness_commitment::{CHUNK_LEN, CommitmentId};
 use witness_link::{Links, Timing};
 use witness_primitives::{PeerKey, Timestamp};
-use witness_wire::{ChunkScheme, Forecast, Message};
+use witness_wire::{ChunkScheme, ChunkSet, Forecast, Message};
 
 use super::Sources;
 use super::planner::Due;
@@ -25,6 +25,8 @@ const SPARE_QUEUES: f64 = 10.0;
 const REACTION_QUEUES: f64 = 2.6;
 /// Every peer may fill this part of the downlink.
 const DOWNLINK_SHARE_MIN: f64 = 0.013;
+/// It exceeds any difference between two priorities.
+const FIRST_COPY_PRIORITY_US: f64 = 1e12;
 
 /// The result of one round, from which the reports to all peers are made.
 pub(super) struct Outlook {
@@ -55,14 +57,24 @@ impl Outlook {
             let priority_us = priority.map_or(f64::INFINITY, |it| it.get_priority_us(index));
             jobs.push(Job { peer: Some(peer), index, priority_us });
         }
+        // The most urgent request for a first copy precedes all others.
+        jobs.sort_by_key(|job| std::cmp::Reverse(job.priority_us as i64));
+        let mut promoted = ChunkSet::default();
+        for job in jobs.iter_mut().filter(|it| queue.is_first_copy(it.index)) {
+            job.priority_us += f64::from(promoted.insert(job.index)) * FIRST_COPY_PRIORITY_US;
+        }
         // A further request is assumed to come from the median peer.
         let incomplete = availability.list_exchanges().filter(|(_, it)| !it.is_complete());
         let mut priorities: Vec<_> =
             incomplete.filter_map(|(peer, _)| queue.find_priority(peer)).collect();
         priorities.sort_by(|first, second| first.get_base_us(0).total_cmp(&second.get_base_us(0)));
         if let Some(median) = priorities.get(priorities.len().saturating_sub(1) / 2) {
-            let build_job =
-                |index| Job { peer: None, index, priority_us: median.get_base_us(index) };
+            let build_job = |index| {
+                let is_first = queue.is_first_copy(index) && !promoted.contains(index);
+                let priority_us =
+                    median.get_base_us(index) + f64::from(is_first) * FIRST_COPY_PRIORITY_US;
+                Job { peer: None, index, priority_us }
+            };
             jobs.extend((0..availability.get_chunk_count()).map(build_job));
         }
         let get_ready_time = |(index, due): (u32, &Option<Due>)| match availability.is_held(index) {
