@@ -200,8 +200,8 @@ impl Uplink {
             Work::Reply(filter) => queue
                 .pop_reply(now, filter, availability, links, get_chunk)
                 .map(|(peer, chunk)| (peer, Delivery::Reply, chunk)),
-            Work::Scatter { .. } if forecasts.origin.is_active(scatter.as_ref()?) => {
-                forecasts.origin.select_chunk(now, scatter.as_mut()?, queue, links, get_chunk)
+            Work::Scatter { .. } if forecasts.plans_first_copies(scatter.as_ref()?) => {
+                forecasts.select_first_copy(now, scatter.as_mut()?, queue, links, get_chunk)
             }
             Work::Scatter { is_uplink_idle } => {
                 let scatter = scatter.as_mut()?;
@@ -288,7 +288,7 @@ pub(crate) fn finish_scatters<S: ChunkScheme>(
         let Transfer { scatter: slot, availability, queue, forecasts, lifecycle, .. } =
             &mut transfers[position];
         let Some(scatter) = slot else { continue };
-        forecasts.origin.set_waiting(is_waiting);
+        forecasts.set_waiting(is_waiting);
         // Peers that connect within the deadline would all request the same chunks from this node.
         let awaits_peers = availability.list_exchanges().next().is_none()
             && lifecycle.get_age_us(now) < outbox.timing.deadline_us;

@@ -83,7 +83,7 @@ pub(crate) struct Forecasts {
     next_round_at: Timestamp,
     /// The time of the first round.
     opened_at: f64,
-    pub origin: OriginPlan,
+    origin: OriginPlan,
 }
 
 impl Forecasts {

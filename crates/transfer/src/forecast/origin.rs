@@ -11,7 +11,7 @@ use witness_wire::{ChunkScheme, Delivery};
 
 use super::peer::PeerForecast;
 use super::source::Source;
-use super::{Arrival, Sources};
+use super::{Arrival, Forecasts, Sources};
 use crate::outbox::Outbox;
 use crate::scatter::{self, Scatter};
 use crate::send_queue::SendQueue;
@@ -69,7 +69,7 @@ struct Recipient {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct OriginPlan {
+pub(super) struct OriginPlan {
     /// By chunk index: the present assignment, and how many there have been.
     assignments: Vec<Option<Assignment>>,
     generations: Vec<u8>,
@@ -120,20 +120,11 @@ impl Recipient {
 }
 
 impl OriginPlan {
-    /// Returns true if the plan sends the first copies, and not `scatter`.
-    pub fn is_active(&self, scatter: &Scatter) -> bool {
-        self.has_recipient && scatter.has_unsent_chunks()
-    }
-
-    pub fn set_waiting(&mut self, is_waiting: bool) {
-        self.is_waiting = is_waiting;
-    }
-
-    pub(super) fn remove_peer(&mut self, peer: PeerKey) {
+    pub fn remove_peer(&mut self, peer: PeerKey) {
         self.recipients.remove(peer);
     }
 
-    pub(super) fn get_forecast(&self, peer: PeerKey, index: u32) -> Arrival {
+    pub fn get_forecast(&self, peer: PeerKey, index: u32) -> Arrival {
         let assignment = self.assignments.get(index as usize).copied().flatten();
         let time = assignment
             .and_then(|it| if it.peer == peer { Some(it.send_at) } else { self.second_copies_at });
@@ -142,9 +133,21 @@ impl OriginPlan {
             generation: self.generations[index as usize],
         })
     }
+}
+
+impl Forecasts {
+    /// Returns true if the plan sends the first copies, and not `scatter`.
+    pub fn plans_first_copies(&self, scatter: &Scatter) -> bool {
+        self.origin.has_recipient && scatter.has_unsent_chunks()
+    }
+
+    /// Sets whether the first copies wait for those of an earlier witness.
+    pub fn set_waiting(&mut self, is_waiting: bool) {
+        self.origin.is_waiting = is_waiting;
+    }
 
     /// Returns the first unsent chunk that its recipient can take.
-    pub fn select_chunk<V>(
+    pub fn select_first_copy<V>(
         &mut self,
         now: Timestamp,
         scatter: &mut Scatter,
@@ -160,7 +163,7 @@ impl OriginPlan {
             })
         };
         let (index, Assignment { peer, needs_push, .. }) = (scatter.list_unsent())
-            .filter_map(|index| Some((index, self.assignments[index as usize]?)))
+            .filter_map(|index| Some((index, self.origin.assignments[index as usize]?)))
             .find(can_send)?;
         let chunk = get_chunk(index)?;
         let delivery = match queue.remove_requests(peer, &[index]).is_empty() {
@@ -170,7 +173,7 @@ impl OriginPlan {
         };
         queue.assign_chunk(peer, index);
         scatter.record_first_copy(now, index);
-        let assignment = self.assignments[index as usize].as_mut()?;
+        let assignment = self.origin.assignments[index as usize].as_mut()?;
         (assignment.is_sent, assignment.send_at) = (true, now as f64);
         Some((peer, delivery, chunk))
     }
