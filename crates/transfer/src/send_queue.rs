@@ -313,10 +313,8 @@ impl SendQueue {
 
     /// Queues a chunk for some peers of each push group, the farthest first. Peers take turns, and those that
     /// have fallen behind or pass nothing on are passed over.
-    /// With `regional_count`, it goes only to that many near peers.
-    /// Queues a chunk for some peers of each push group, the farthest first. Peers take turns, and those whose offers have fallen behind are passed over.
     /// With `regional_count`, it goes only to that many near peers. A sentry whose private peers need its
-    /// uplink scatters the chunk to one near peer instead, which pushes it in the sentry's place.
+    /// uplink scatters the chunk to one near peer instead, the *delegate*, which pushes it.
     pub fn add_pushes(
         &mut self,
         now: Timestamp,
@@ -348,9 +346,7 @@ impl SendQueue {
         let mut delivery = Delivery::Push;
         if regional_count.is_none() && self.has_private_backlog(links) {
             let delegate = candidates.iter().copied().min_by_key(|&(_, is_behind, count, peer)| {
-                let is_deferred = self.clients.get(peer).is_some_and(|it| it.is_deferred);
-                let cost_us = links[peer].get_rtt_us() + DELEGATE_PUSH_US * u64::from(count);
-                (is_deferred, is_behind, cost_us)
+                (is_behind, links[peer].get_rtt_us() + DELEGATE_PUSH_US * u64::from(count))
             });
             (candidates, delivery) = (Vec::from_iter(delegate), Delivery::Scatter);
         }
@@ -480,7 +476,7 @@ const REQUEST_LOOKAHEAD: usize = 16;
 mod tests {
     use witness_commitment::CommitmentId;
     use witness_link::{LinkPolicy, PushGroup};
-    use witness_wire::{ChunkSummary, Progress};
+    use witness_wire::{ChunkSummary, LinkReport, Progress};
 
     use super::*;
 
@@ -502,9 +498,8 @@ mod tests {
                 .for_each(|it| assert!(queue.add_request(peer, &links[peer], it, true)));
             peer
         });
-        let filter = ReplyFilter { class_max: ServiceClass::Normal, includes_background: false };
         let pop_reply = || {
-            let (peer, _) = queue.pop_reply(0, filter, &availability, &links, Some)?;
+            let (peer, _) = queue.pop_reply(0, FILTER, &availability, &links, Some)?;
             queue.record_send(peer, links[peer].get_identity(), 960);
             Some(peer == peers[0])
         };
@@ -516,5 +511,65 @@ mod tests {
         let replies = list_lagging_replies(400);
         assert_eq!(replies[..150], [true, true, true, true, false].repeat(30));
         assert_eq!(replies[150..250], [true, false].repeat(50));
+    }
+
+    const FILTER: ReplyFilter =
+        ReplyFilter { class_max: ServiceClass::Normal, includes_background: false };
+
+    /// Returns a node that holds all 960 chunks, and one peer with push credit for each of `policies`.
+    fn build_node<const N: usize>(
+        policies: [LinkPolicy; N],
+    ) -> (Links, Availability, [PeerKey; N]) {
+        let mut keys = slotmap::SlotMap::<PeerKey, ()>::with_key();
+        let (mut links, mut availability) = (Links::new(), Availability::new(960, 0..960));
+        let peers = policies.map(|policy| {
+            let peer = keys.insert(());
+            links.add_link(0, peer, PublicKey([keys.len() as u8; 32]));
+            links[peer].set_policy(policy);
+            let report = LinkReport { push_limit: 100, ..LinkReport::default() };
+            links.receive_report(0, peer, &report, &Timing::new(1_500_000, 1000));
+            availability.add_peer(peer);
+            peer
+        });
+        (links, availability, peers)
+    }
+
+    /// Returns how a sentry passes on one scattered chunk, while its private peer has `request_count`
+    /// open requests.
+    fn list_deliveries(request_count: u32, is_private_blocked: bool) -> Vec<Delivery> {
+        let private = LinkPolicy { service_class: ServiceClass::Preferred, ..Default::default() };
+        let push_group = Some(PushGroup { index: 0, push_count: 3 });
+        let public = LinkPolicy { push_group, ..Default::default() };
+        let (mut links, availability, [private, origin, ..]) =
+            build_node([private, LinkPolicy::default(), public, public, public]);
+        links[private].set_blocked(0, is_private_blocked);
+        let (mut queue, timing) = (SendQueue::default(), Timing::new(1_500_000, 1000));
+        for index in 0..request_count {
+            assert!(queue.add_request(private, &links[private], index, true));
+        }
+        queue.add_pushes(0, origin, (500, None), &availability, &links, &timing);
+        std::iter::from_fn(|| Some(queue.pop_push(&availability, &links)?.2)).collect()
+    }
+
+    #[test]
+    fn sentry_delegates_pushes_only_while_a_private_peer_waits_for_its_uplink() {
+        assert_eq!(list_deliveries(2, false), [Delivery::Push; 3]);
+        assert_eq!(list_deliveries(40, false), [Delivery::Scatter]);
+        assert_eq!(list_deliveries(40, true), [Delivery::Push; 3]);
+    }
+
+    #[test]
+    fn only_the_first_reply_with_an_origins_chunk_precedes_more_urgent_ones() {
+        let (links, availability, peers) = build_node([LinkPolicy::default(); 2]);
+        let (mut queue, timing) = (SendQueue::default(), Timing::new(1_500_000, 1000));
+        for (peer, missing_count) in peers.into_iter().zip([900, 100]) {
+            queue.get_priority_mut(peer).update_base(missing_count, 555.0, &links[peer], &timing);
+            for index in [0, 959] {
+                assert!(queue.add_request(peer, &links[peer], index, true));
+            }
+        }
+        queue.set_first_copy(959, true);
+        let pop_index = || Some(queue.pop_reply(0, FILTER, &availability, &links, Some)?.1);
+        assert_eq!(Vec::from_iter(std::iter::from_fn(pop_index)), [959, 0, 0, 959]);
     }
 }

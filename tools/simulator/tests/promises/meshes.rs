@@ -133,8 +133,7 @@ fn restarted_nodes_use_all_peers_once_their_connections_are_warm() {
     assert_block_within(&simulate_restarted_nodes(), 3, 1250.0);
 }
 
-/// Without the later probes, block 1 takes 1,135 to 1,424 ms. Its producer has earned their credit
-/// by downloading block 0.
+/// Without the later probes, block 1 takes 1,135 to 1,424 ms.
 #[test]
 fn producer_detects_neighbors_that_begin_to_corrupt_after_its_first_probe() {
     for seed in 1..=3 {
@@ -156,4 +155,31 @@ fn producer_detects_neighbors_that_begin_to_corrupt_after_its_first_probe() {
         ));
         assert_block_within(&report, 1, 1100.0);
     }
+}
+
+/// The producer has earned no credit, and half of its peers fail in the middle of its first copy.
+/// With one probe for each peer, the mean is 1,032 ms.
+#[test]
+fn producer_detects_neighbors_that_begin_to_corrupt_in_its_first_block() {
+    let simulate_block_ms = |seed| {
+        let report = crate::check_scenario(&format!(
+            r#"
+            seed = {seed}
+            chain = {{ block_count = 1, witness_kib = [61440], producer_indexes = [0] }}
+            groups = [
+                {{ region = "eu", node_count = 24, uplink_mbit = 1000, downlink_mbit = 1000 }},
+                {{ region = "ap", node_count = 12, uplink_mbit = 1000, downlink_mbit = 1000 }},
+            ]
+            links = [{{ between = ["eu", "eu"], rtt_ms = 10 }}, {{ between = ["eu", "ap"], rtt_ms = 160 }}]
+            topology = {{ kind = "random", degree = 6 }}
+            [[adversaries]]
+            kind = "corrupt_chunks"
+            at_ms = 280
+            nodes = {{ fraction = 0.08, select = "producer_neighbors" }}
+            "#
+        ));
+        report.blocks[0].last_node_ms.unwrap()
+    };
+    let mean_ms = (1..=4).map(simulate_block_ms).sum::<f64>() / 4.0;
+    assert!(mean_ms < 1000.0, "the mean block took {mean_ms} ms");
 }
