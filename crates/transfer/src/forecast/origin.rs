@@ -199,7 +199,9 @@ impl Transfer {
             let reserved_count =
                 if is_first { RESERVED_ALLOWANCE_COUNT } else { LATER_RESERVED_ALLOWANCE_COUNT };
             // In slow start, the reply would hold up the peer's requests for several round trips.
+            // So would its retransmission, which many probes on a lossy path make likely.
             if link.exchanges_forecasts()
+                && (is_first || !outbox.links.has_packet_loss())
                 && chunk_count >= PROBED_WITNESS_CHUNKS_MIN
                 && link.get_slow_start_us(INBOUND, 1) == 0.0
                 && link.get_allowance_count() > reserved_count + source.requests.len()
