@@ -7,7 +7,7 @@
 
 use std::ops::Range;
 
-use witness_link::{Links, Timing};
+use witness_link::{Links, ServiceClass, Timing};
 use witness_primitives::{MILLISECOND_US, Timestamp};
 
 use crate::scatter::ScatterContext;
@@ -28,7 +28,11 @@ pub fn compute_short_round_end(started_at: Timestamp, read_len: usize) -> Timest
 
 /// Returns the long round that the most urgent of `transfers` allows, or 0 if there is none.
 pub(crate) fn compute_long_round_us(transfers: &[Transfer], links: &Links, timing: &Timing) -> u64 {
-    if !transfers.iter().any(|it| it.is_downloading() || it.has_unsent_chunks()) {
+    // One connection of a sentry may carry most of the uplink. It would get more chunks from a long
+    // round than its socket takes.
+    if !transfers.iter().any(|it| it.is_downloading() || it.has_unsent_chunks())
+        || links.list_links().any(|(_, it)| it.get_service_class() == ServiceClass::Preferred)
+    {
         return 0;
     }
     let keys = transfers.iter().filter_map(|transfer| {
@@ -37,7 +41,7 @@ pub(crate) fn compute_long_round_us(transfers: &[Transfer], links: &Links, timin
             scale_round(transfer.get_chunk_count(), remaining_count, sent_count_max, timing)
         };
         match &transfer.scatter {
-            // A socket takes few chunks at once, so a round has at most one for each recipient.
+            // For the same reason, a round of an origin has at most one chunk for each recipient.
             Some(scatter) if transfer.is_complete() => {
                 let context = ScatterContext { availability, queue, links, timing };
                 let recipient_count = scatter.count_usable_recipients(&context);
