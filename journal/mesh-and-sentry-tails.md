@@ -24,11 +24,13 @@ Figures are **simulated** unless stated: the mean time of the last node in ms, a
 | A producer probed each peer only at its start, unless that peer had earned credit. It gave half of its chunks to peers that had begun to corrupt, and sent 800 copies to repair 300 | It probes each peer every 100 ms. A probe goes first at the peer, and a returned one vouches for the chunks before it | Neighbors, 32 new seeds | 1,393 to 1,271 (−122 ± 54); the worst 2,690 to 1,898 |
 | The only honest peer of a producer held a chunk at 606 and first sent it at 1,177, behind second copies of earlier chunks | The first reply with a chunk from an origin precedes all others | Cut, 19 new seeds | 1,578 to 1,519 (−59 ± 13) |
 | The last sentry of two private nodes spent a third of its uplink on pushes, as a recipient of the scatter | While 12 private requests wait, it scatters the chunk to one near peer, which pushes it | Last sentry, 24 seeds | 1,395 to 1,309 (−87 ± 24), for 0.014 more download |
-| Sentries had no long rounds, and so woke up more often than other nodes | The exception is deleted | Last sentry, 12 seeds; busy, 10 | −1 ± 20 and about +10 ± 10; 10% and 7% less CPU time at the mean node |
 
 On the seeds that it was designed with, the first rule gave −89 ± 23: −239 with corruption, −101 with trickling, and nothing with withholding or pauses, which the producer
 already saw. Without timers on the later probes it gave −55. Peers of 0.4.0 give a probe no priority; with only such peers the gain on the new seeds is −57 ± 53.
 The threshold of the third rule hardly matters: 4, 12 and 36 requests gave −81, −82 and −76. On 20 new seeds it gave −73 ± 22.
+
+The first rule made blocks **slower with packet loss**: +34 ± 14 over 20 seeds, and `mesh/packet-loss` took 1,660 instead of 1,594. The likely cause is that a lost packet of a
+probe holds up that peer's requests. A producer that has seen loss therefore sends only the first probe. That file now takes 1,507; the set was not run again.
 
 Probes count as wasted bytes, so P5's budget limits them. Credit that was never earned pays for about four blocks of them, and earned credit for about 25.
 Counting them as useful would have removed that limit and weakened P5. A peer that answers probes and serves nobody else still passes.
@@ -38,6 +40,7 @@ Counting them as useful would have removed that limit and weakened P5. A peer th
 | Option | Result |
 |---|---|
 | **Deleting `drain_kernel_queue`** | Nothing with correct rates (+4 in the set "last sentry"), but **+171 ± 19** with slow uplinks. It stays |
+| Long rounds at sentries too | −1 ± 20 in the set "last sentry" and about +10 on busy hosts, for 7 to 10% less CPU time. With the other rules, 62 or 63 small witnesses of the test with CUBIC were late, above its limit of 61 |
 | Draining only while TCP reports congestion of the private connection; of any two; while the rate estimate is lowered; or on a measured delay | +168; +162; +181; +144 with slow uplinks. Only the full socket shows the queue early enough |
 | Draining only while the node's timers are punctual | +20 ± 15 with slow uplinks, and no gain was shown on hosts |
 | A loaded sentry declines pushes, as a starved node does | Corpus: 1,360 became 1,430 to 1,600 in its worst case. Its own download slows down |
@@ -45,7 +48,7 @@ Counting them as useful would have removed that limit and weakened P5. A peer th
 | A private producer prefers the sentry with fewer unspread chunks, and waits for its socket | −170 in the traced case, but −1 ± 7 over 20 seeds. With two sentries, the chunks of neither reach the other when one fails |
 | Every mesh node prefers rare chunks | +7 ± 7 in the corpus, and 0.013 more download |
 | Only the origin does, and its peers no longer avoid it after the first copy | +8 ± 8 in the set "neighbors". Its honest peers all request the same lost chunks |
-| A second request at a holder for each of the last 32 chunks | −19 ± 9 with loss and −8 ± 6 in the corpus, for 0.013 more download. Only for parked requests: −18 ± 10 |
+| A second request at a holder for each of the last 32 chunks | −19 ± 9 with loss and −8 ± 6 in the corpus, for 0.013 more download. Only for parked requests: −18 ± 10. One block of `mesh/packet-loss` took 1,958 with it |
 | The planner avoids starved peers | +11 ± 6 on busy hosts, and no difference in two pairs of runs on real ones |
 
 ## On 97 hosts
@@ -69,7 +72,8 @@ The runs have no TCP statistics that could separate them.
 
 ## What is left
 
-CORPUS_RESULT
+**Both targets are still missed.** [Performance](../docs/performance.md#the-corpus) has 20 new cases of each family. That build still had long rounds at sentries.
+Its three late mesh blocks were late at most or all nodes, and were not traced.
 
 - A sentry that alone serves two private nodes needs about 1,250, and one that serves three 1,740. No rule shortens that.
 - A mesh producer with one or two honest peers still takes 1,400 to 2,000. Those uplinks carry two copies or more, and P5 limits the open requests on a long path.

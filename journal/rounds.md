@@ -13,7 +13,6 @@ The core sets the round, in `crates/transfer/src/rounds.rs`, and the daemon and 
 The short round of 2 ms stays. In the middle of a download, a long round replaces it: the link time of the chunks up to the
 nearer end, divided by 16, from 2 to 4 ms. The scheduler's tick and the pacer's timer move to its end, and the pacer's credit covers it.
 Origins and sentries have no long rounds. An origin with many recipients [got them later](cpu-terms.md#rounds).
-Origins and sentries had no long rounds at first. [Sentries](mesh-and-sentry-tails.md) have them since they delegate their pushes.
 
 A delay in the middle of a transfer is made up, and only the last chunks decide when the last node finishes. At 1 Gbit/s the first
 and last 58 chunks, and so every witness up to 7 MiB, travel as before. Because the core asks for the later timeout, the sleep does
