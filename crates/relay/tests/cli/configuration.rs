@@ -64,8 +64,9 @@ fn template_documents_every_key_and_the_true_defaults() {
 
     let mut defaults = Config::new(config.chain_id);
     // Both are unset by default. One shows an example, and the other the cap that then applies.
-    defaults.storage.retention_blocks.get_or_insert(64_000);
-    defaults.storage.disk_cache_mib.get_or_insert(witness_body_store::DEFAULT_DISK_CACHE_MIB);
+    assert_eq!(defaults.storage.retention_blocks.replace(64_000), None);
+    let default_cap_mib = witness_body_store::DEFAULT_DISK_CACHE_MIB;
+    assert_eq!(defaults.storage.disk_cache_mib.replace(default_cap_mib), None);
     // These are unset by default, and show examples.
     let api = &mut config.api;
     (api.token_mode, api.token_group, api.read_token_file) = (None, None, None);
