@@ -26,12 +26,20 @@ pub fn compute_short_round_end(started_at: Timestamp, read_len: usize) -> Timest
     started_at + if SHORT_ROUND_READ_BYTES.contains(&read_len) { SHORT_ROUND_US } else { 0 }
 }
 
+/// Returns true if a private peer sends or receives the witness. One that is only connected does not.
+fn has_private_participant(transfer: &Transfer, links: &Links) -> bool {
+    transfer.availability.list_exchanges().any(|(peer, exchange)| {
+        exchange.get_offered_count() > 0
+            && links[peer].get_service_class() == ServiceClass::Preferred
+    })
+}
+
 /// Returns the long round that the most urgent of `transfers` allows, or 0 if there is none.
 pub(crate) fn compute_long_round_us(transfers: &[Transfer], links: &Links, timing: &Timing) -> u64 {
     // One connection of a sentry may carry most of the uplink. It would get more chunks from a long
     // round than its socket takes.
     if !transfers.iter().any(|it| it.is_downloading() || it.has_unsent_chunks())
-        || links.list_links().any(|(_, it)| it.get_service_class() == ServiceClass::Preferred)
+        || transfers.iter().any(|it| has_private_participant(it, links))
     {
         return 0;
     }
