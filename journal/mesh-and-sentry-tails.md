@@ -79,3 +79,11 @@ Its three late mesh blocks were late at most or all nodes, and were not traced.
 - A mesh producer with one or two honest peers still takes 1,400 to 2,000. Those uplinks carry two copies or more, and P5 limits the open requests on a long path.
 - A chunk that is lost beyond the producer's own peers is requested from the producer up to 700 ms after its first copy, while forecasts for it keep slipping.
 - `mesh/packet-loss` stays late. One retransmission on a path of 227 ms holds up all chunks behind it for about 300 ms, and a chunk from Tokyo crosses two such paths.
+
+## A private peer that is only connected
+
+After the long rounds of sentries were taken back, `hosts/1000/mesh-faults` had one late read, at 1,633 ms, although it has no sentry. The testnet's probe connects as a private peer,
+and any such connection cost a node its long rounds. The exception now needs a private peer that has offered a chunk of an open transfer.
+
+That removes a side effect, and no cause of the late read. The node had just restarted, and was still fetching three missed witnesses: its downlink was busy for 804 ms of the live
+block, which needs 535. The scenario's worst read was 1,546, 1,489, 1,633 and 1,493 in four successive builds, so the next change of timing may make it late again.
