@@ -13,6 +13,9 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [bounded-producer](bounded-producer.md) | At most 48 recipients for each witness, standby peers, dials after a mass failure, and a second push |
 | [followers](followers.md) | A follower group is a roster whose gateways observe the validators and scatter what they pull |
 | [late-blocks](late-blocks.md) | The causes of late blocks, and each rule switched off alone |
+| [push-and-parity](push-and-parity.md) | A push reaches a few peers in each region, and the origin repeats lost chunks instead of sending parity |
+| [ten-gigabit](ten-gigabit.md) | Why faster links made blocks slower, and which durations have a floor |
+| [chain-feed](chain-feed.md) | A sentry requests the chain view from its trusted private peers |
 | [mesh-push](mesh-push.md) | Dissemination without a roster |
 | [mesh-priorities](mesh-priorities.md) | The order and the rate of replies in a mesh |
 | [mesh-and-sentry-tails](mesh-and-sentry-tails.md) | Regular probes, first copies first, and sentries that delegate their pushes |
@@ -52,7 +55,7 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [durability](durability.md), [disks](disks.md) | Nothing confirmed is lost; each node stores a share of the witnesses |
 | [hosts-as-they-are](hosts-as-they-are.md) | Logs, name resolution, signals and clocks |
 | [corpus](corpus.md) | Generated scenarios replace tuning on named ones |
-| [checker](checker.md), [testnet](testnet.md), [fuzzing](fuzzing.md) | How the promises and the parsers are tested |
+| [checker](checker.md), [sweep](sweep.md), [testnet](testnet.md), [fuzzing](fuzzing.md) | How the promises and the parsers are tested |
 | [crates-and-ci](crates-and-ci.md) | The daemon's crates reach the core through one trait each; where the time of CI goes |
 | [host-series](host-series.md), [peer-benchmarks](peer-benchmarks.md) | How runs on hosts, and other systems, are measured |
 | [hosts-401](hosts-401.md) | What makes blocks late on many real hosts: a producer with 400 recipients, and starved receivers |

@@ -1,6 +1,6 @@
 # Bans, removals and roster edits
 
-**Problem.** In an operator's trial, every node named the sender of invalid chunks, and nobody could act on that. There was no ban, no name and no alert.
+**Problem.** When a language model tried the operator's tasks, every node named the sender of invalid chunks, and nobody could act on that. There was no ban, no name and no alert.
 A removed node stayed admitted until a second roster, and a roster was edited by hand and signed without a view of its changes.
 
 The options below were compared by their failure cases, not by measurements. Only the chosen ones were built.

@@ -41,7 +41,7 @@ only 6% at that size, less than the spread. The gain is at the chain's size.
 - Python's `http.client` takes a response head that ends with its connection as complete. The missing headers then looked like a permanent error. The client now looks for a first byte of the body.
 - It found no fault in the Rust session.
 
-A trial of the manual in an empty directory found that Go accepted a header or turn whose producer was left at its zero value, and that its example took the body of
+A language model that followed the manual in an empty directory found that Go accepted a header or turn whose producer was left at its zero value, and that its example took the body of
 `PUT /v1/schedule` as a view with version 0. Both are now refused.
 
 Fifteen rules of the two new sessions were then removed one at a time, and twelve removals failed a test. Naming the producer in a publish did not, in either language,

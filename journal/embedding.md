@@ -2,7 +2,7 @@
 
 ## The problem
 
-A trial by a Rust node team found that `run` blocks, panics inside a Tokio runtime, returns no handle, and installs a panic hook that ends the process.
+A language model that tried to embed the relay found that `run` blocks, panics inside a Tokio runtime, returns no handle, and installs a panic hook that ends the process.
 That hook was also the relay's only protection against a core that a panic has left in the middle of an update.
 
 ## Where the calls run

@@ -82,7 +82,7 @@ The [known issues](../../docs/known-issues.md) are those that are still open. Nu
 | [76](bug-076-late-blocks.md) | Some scenarios have late blocks |
 | [77](bug-077-mixed-rates-and-adversaries.md) | Late blocks with mixed link rates, and with several kinds of adversary |
 | [78](bug-078-weakened-tests.md) | Tests were loosened or removed |
-| [79](bug-079-documents.md) | The documents promise less than the brief, or contradict each other |
+| [79](bug-079-documents.md) | The documents promise less than the requirements, or contradict each other |
 | [80](bug-080-moved-record-overwritten.md) | A running signer overwrote a signing record that was moved to it |
 | [81](bug-081-old-roster-file-admits-removed-identity.md) | After a lost data directory, an old roster file admitted a removed identity |
 | [82](bug-082-expired-roster-limit.md) | An expired roster's witness limit was forgotten |

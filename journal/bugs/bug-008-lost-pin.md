@@ -1,6 +1,6 @@
 # Bug 8: a confirmed pin is lost
 
-**Found by** a language model that tried earlier leads on real processes.
+**Found by** a language model that tried suspected faults on real processes.
 
 **Symptom.** A pin got 200. The block then became `equivocated`, a pin of the other side got 200 too, and those bytes were delivered.
 

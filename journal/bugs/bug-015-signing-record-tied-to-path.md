@@ -1,6 +1,6 @@
 # Bug 15: A signing record was tied to a path, not to its key
 
-Found by three language models, testing the operator's procedures, commitments, and earlier leads. A part was known before.
+Found by three language models, testing the operator's procedures, commitments, and suspected faults. A part was known before.
 
 **Symptom.** A record that was moved into or out of `signing_record_directory` was ignored, and the key signed a second witness. So was
 a record after a change of that setting, or with a hard link to the key. A new key in an old key's file inherited its entries.

@@ -1,6 +1,6 @@
 # Bug 17: `finality reset` and `force-ready` permitted a second signature
 
-Known from the manual's warnings. A language model testing earlier leads showed both on real relays.
+Known from the manual's warnings. A language model testing suspected faults showed both on real relays.
 
 ## `finality reset`
 

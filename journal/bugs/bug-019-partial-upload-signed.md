@@ -1,6 +1,6 @@
 # Bug 19: A fragment, a compressed body or the prefix of a file was signed
 
-Found by language models testing the clients and following earlier leads.
+Found by language models testing the clients and following suspected faults.
 
 **Symptom.** `curl --continue-at`, `Content-Encoding: gzip`, and `publish` of a file that was still growing each got 200. The real witness
 then got 409 for good.

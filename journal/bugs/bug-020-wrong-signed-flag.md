@@ -1,6 +1,6 @@
 # Bug 20: An error's `signed` flag was wrong, in both directions
 
-Found by four language models, testing commitments, request histories, the environment, and earlier leads.
+Found by four language models, testing commitments, request histories, the environment, and suspected faults.
 
 **Symptom.** With the signer down, a restarted relay or a standby said `signed: false` for a signed block. After a failover between two
 keys of one relay, an error said `signed: true`, and other bytes then succeeded.

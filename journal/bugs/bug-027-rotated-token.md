@@ -1,6 +1,6 @@
 # Bug 27: A rotated token kept its access through open requests
 
-Found by a language model following earlier leads.
+Found by a language model following suspected faults.
 
 **Symptom.** An event stream continued after the rotation, and a `PUT /v1/finalized` whose body came minutes later took effect.
 

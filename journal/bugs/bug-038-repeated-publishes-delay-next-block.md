@@ -1,6 +1,6 @@
 # Bug 38: Repeated publishes delayed the producer's next block
 
-**Found by** two language models, testing commitments and earlier leads.
+**Found by** two language models, testing commitments and suspected faults.
 
 **How it showed.** A restarted producer published its eight unfinalized witnesses again. Its next block took up to 4.4 s.
 

@@ -1,6 +1,6 @@
 # Bug 39: A witness that was missed while live was not fetched without a header
 
-**Found by** the sweep (seed 6002565), and on real processes by two language models, testing commitments and earlier leads.
+**Found by** the sweep (seed 6002565), and on real processes by two language models, testing commitments and suspected faults.
 
 **How it showed.** A witness that preceded its schedule by 0.3 s was not fetched before its header. A relay without a validator never fetched a
 witness that its neighbor could serve only after 9 s.

@@ -1,6 +1,6 @@
 # Bug 40: catch-up withheld a held witness, or readiness
 
-**Found by** the sweep (seeds 6009304 and 6009505), and by two language models testing commitments and earlier leads.
+**Found by** the sweep (seeds 6009304 and 6009505), and by two language models testing commitments and suspected faults.
 
 **Symptom.** With thousands of unfinalized blocks, a node that had lost its disk delivered a new witness 5 s after its header. A node
 whose schedule began at the current turn was not ready for 90 s. A read after a reconnect took 27 s.
@@ -13,7 +13,7 @@ whose schedule began at the current turn was not ready for 90 s. A read after a 
 | A header's query waited for the end of the pass | Short passes alternate with it |
 | Each new turn restarted the round and its timeout | Votes persist, and only the changed heights are requested again |
 
-The last row was a lead of a third language model: a schedule that was sent turn by turn delayed readiness by 8 s.
+The last row was a suspicion of a third language model: a schedule that was sent turn by turn delayed readiness by 8 s.
 
 **Rejected.** Not charging refused items: anyone can sign for an unscheduled key, so the cap on useless replies would be gone.
 

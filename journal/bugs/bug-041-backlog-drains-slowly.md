@@ -1,6 +1,6 @@
 # Bug 41: After a pause, a backlog of small witnesses took up to 55 s
 
-**Found by** the sweep (seed 3002520), and on real processes by a language model testing earlier leads.
+**Found by** the sweep (seed 3002520), and on real processes by a language model testing suspected faults.
 
 **How it showed.** In a line of six with a block every 50 ms, one node was paused for 11 s. The nodes behind it read the missed witnesses 33 to 55 s later.
 

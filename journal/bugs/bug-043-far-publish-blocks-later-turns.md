@@ -1,6 +1,6 @@
 # Bug 43: a far publish or a forged flag blocked later turns, and two of three nodes never started
 
-**Found by** a language model testing earlier leads on real processes. The forged flag and the three nodes were known limits.
+**Found by** a language model testing suspected faults on real processes. The forged flag and the three nodes were known limits.
 
 **Symptom.** After one publish at height 1,000,000 and a rolling restart, two running nodes of three refused every later turn. Two of three
 nodes with intact disks also never became ready.

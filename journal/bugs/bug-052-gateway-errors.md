@@ -1,6 +1,6 @@
 # Bug 52: A proxy's 502 or 504 was a permanent error
 
-Found by language models testing the clients and following earlier leads.
+Found by language models testing the clients and following suspected faults.
 
 **Symptom.** Behind nginx, a restart of the relay or a wait of over 60 s ended `Session` calls and both examples. `follow_events` yielded
 errors without a pause.

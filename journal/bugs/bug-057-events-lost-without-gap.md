@@ -1,6 +1,6 @@
 # Bug 57: Events were lost without `gap`
 
-Found by a review, and reproduced by a language model following earlier leads.
+Found by a review, and reproduced by a language model following suspected faults.
 
 **Symptom.** A client that disconnected before its first event resumed at the present.
 

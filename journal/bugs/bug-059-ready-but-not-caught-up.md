@@ -1,6 +1,6 @@
 # Bug 59: `/readyz` was 200 while every publish got `not_ready`
 
-**Found by** two language models, testing readiness and earlier leads.
+**Found by** two language models, testing readiness and suspected faults.
 
 **Symptom.** A producer whose running peers had a stale schedule, or none, reported ready and refused to publish.
 

@@ -1,6 +1,6 @@
 # Bug 60: an equivocation leaves no proof at some nodes
 
-**Found by** four language models, testing commitments, operators' procedures, earlier leads and recorded histories.
+**Found by** four language models, testing commitments, operators' procedures, suspected faults and recorded histories.
 
 **Symptom.** Observers got no proof. Neither did two sides that met after finality, nor anyone for a second equivocated block at one height.
 

@@ -1,6 +1,6 @@
 # Bug 62: Without a free file descriptor, a read hung
 
-Found by a language model following earlier leads.
+Found by a language model following suspected faults.
 
 **Symptom.** A read of a stored witness ignored `timeout_ms`, and nothing was logged.
 

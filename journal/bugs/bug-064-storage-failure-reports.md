@@ -1,6 +1,6 @@
 # Bug 64: A stopping relay reported a storage failure, and a failed signing record none
 
-Found by language models following earlier leads and testing the environment.
+Found by language models following suspected faults and testing the environment.
 
 **Symptom.** Calls during SIGTERM got 507 from a healthy disk. A signing record that could not be written refused every publish, with no
 warning, log line or count.

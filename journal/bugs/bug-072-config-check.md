@@ -1,6 +1,6 @@
 # Bug 72: `config check` was wrong in both directions, and a roster error named the wrong cause
 
-Found by language models testing the environment and following earlier leads.
+Found by language models testing the environment and following suspected faults.
 
 **Symptom.** The check passed on a full volume, where `run` exits. It warned that no peer admits a connected member. A roster with too few
 signatures was called edited.

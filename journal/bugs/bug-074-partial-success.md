@@ -1,6 +1,6 @@
 # Bug 74: A failed SIGHUP replaced the token, and `get` succeeded with a cut output
 
-Found by language models testing the operator's tools and following earlier leads.
+Found by language models testing the operator's tools and following suspected faults.
 
 **Symptom.** A reload with a roster that was edited without a new version still rotated the token. `get` exited with 0 when its reader
 closed early.

@@ -1,8 +1,8 @@
-# Bug 79: the documents promise less than the brief, or contradict each other
+# Bug 79: the documents promise less than the requirements, or contradict each other
 
-**Found by** a language model that listed every promise in the brief and the manual.
+**Found by** a language model that listed every promise in the requirements and the manual.
 
-**Symptom.** Nineteen conditions narrowed the brief, several added after a failing run, and eleven pairs of statements disagreed.
+**Symptom.** Nineteen conditions narrowed the requirements, several added after a failing run, and eleven pairs of statements disagreed.
 
 **Cause.** Failures had been answered with caveats.
 
@@ -15,7 +15,7 @@ known issues. A language model judged each row by reading; a document has no tes
 | N2 | Nodes keep different sides; a failover changes the commitment | Kept. Agreement needs consensus, and the schedule defines the producer |
 | N3 | After a disk loss, an informed peer is needed; `force-ready`; a lone node | Kept: no other copy of the choice exists. A lone node now waits, and a forced one does not sign. Choices lost although a peer has them: bugs 12, 128, 153, 180 |
 | N4 | A lost signing record, two signers or a reset permit a second signature | The reset is fixed. The lost record is bug 15. Two signers: kept, as two holders of a key need not communicate |
-| N5 | Only equivocation is proof; withholding has no evidence; blame needs a verdict | Kept. Silence proves nothing, only the validator executes, and the brief asks for local blame |
+| N5 | Only equivocation is proof; withholding has no evidence; blame needs a verdict | Kept. Silence proves nothing, only the validator executes, and the requirements ask for local blame |
 | N6 | The checker needs evidence only after 4 MiB | No condition of the relay: `one_corrupt_chunk_blames_exactly_its_server` |
 | N7 | Silent, replaced and unneeded connections close | Kept. A silent peer looks like a dead one, and no close is a penalty |
 | N8 | No schedule or disk counts as faulty; observers, slow links and returning nodes are not due | Kept. P1 needs the schedule, a durable choice and catch-up. Observers are not validators. The 2 s are one block interval, not a proved minimum |
@@ -26,7 +26,7 @@ known issues. A language model judged each row by reading; a document has no tes
 | N14 | A forged report delays a starting node | Deleted from the promises: bug 43 |
 | N15 | Nothing without a schedule; 131,072 open heights; holding back | Kept. Signatures need the schedule, storage is finite, and holding back is flow control |
 | N16 | Announcements are held until finality, within schedule and quota | Kept. Holding what cannot be verified is unbounded, and both kinds are recovered |
-| N17 | Caps add up, reset at a restart, and omit a buffer and some duplicates | Kept. The brief's cap is per peer, and duplicates can be honest. Padding is deleted from the promises: bugs 48 and 49 |
+| N17 | Caps add up, reset at a restart, and omit a buffer and some duplicates | Kept. The required cap is per peer, and duplicates can be honest. Padding is deleted from the promises: bugs 48 and 49 |
 | N18 | Late replies with one or two peers | Fixed in bug 49 |
 | N19 | Pushes, storage shares, spare capacity for observers | Design, not a condition. Pushed chunks use the receiver's credit, and are verified like pulled ones |
 

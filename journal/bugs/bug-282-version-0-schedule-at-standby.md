@@ -1,6 +1,6 @@
 # Bug 282: A `Session`'s version-0 turns could replace those of a reset standby
 
-**Found by** a language model testing the fixes of bugs 235 and 245, as a lead from reading the code. No release had it.
+**Found by** a language model testing the fixes of bugs 235 and 245, as a suspicion from reading the code. No release had it.
 
 **Symptom.** If a withheld failover reached beyond the standby's schedule, it replaced the standby's turns, and no call reported `schedule_withheld`.
 
