@@ -17,6 +17,7 @@ pub struct Scenario {
     pub seed: u64,
     /// The time from a publish call until every due node has the witness. Omitted: 1500.
     pub deadline_ms: Option<u32>,
+    #[serde(default)]
     pub chain: ChainSection,
     #[serde(default)]
     pub topology: TopologySection,

@@ -26,3 +26,11 @@ fn every_example_resolves_and_every_fault_has_nodes() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
     assert!(check_directory(&directory) > 0);
 }
+
+#[test]
+fn example_of_the_manual_resolves() {
+    let page = include_str!("../../../docs/scenarios.md");
+    let (_, rest) = page.split_once("```toml\n").unwrap();
+    let (example, _) = rest.split_once("```").unwrap();
+    assert_eq!(Plan::parse(example).unwrap().blocks.len(), 10);
+}
