@@ -36,4 +36,4 @@ hosts, at an earlier commit. The model has no steal time that varies from second
 ## After the fix for busy hosts
 
 The gap of the first table was mostly a [fault of the scheduler](busy-hosts.md), and not slow hosts. CPU speeds of 1, 1 and 0.8 in turn were then fitted to two runs without faults
-(2 cores: 860 for 907; 1 core: 1,568 for 1,548). [Performance](../docs/performance.md#the-simulator-against-the-hosts) has the errors on the later runs.
+(2 cores: 860 for 907; 1 core: 1,568 for 1,548). [The figures of 0.3.0](figures-0.3.0.md#the-simulator-against-the-hosts) has the errors on the later runs.

@@ -103,7 +103,7 @@ Set 3, 1 core:
 
 ## The series of `78af703`
 
-[Performance](../docs/performance.md) has its tables. Late blocks were not traced, because the runs had no probe.
+[The figures of 0.3.0](figures-0.3.0.md) has its tables. Late blocks were not traced, because the runs had no probe.
 
 - With a block every 750 ms, an earlier build with doubled transfer durations took 1,012 / 1,120 on other hosts, against 1,403 / 1,659 here. Whether the build or the hosts made the difference is open.
 - In both runs above capacity, the series stopped the producer's host before its final audit had read every witness. The checker therefore reports `lost_witness` with "no read", and

@@ -75,5 +75,5 @@ The test of restarted nodes is also narrow: one of eight tiny changes of a const
 
 The cost is about 15% more CPU time, in a [real mesh of ten processes](independent-check.md) on one machine. The simulator does not charge it.
 
-[Performance](../docs/performance.md) has the corpus. The late blocks that were traced, from seed 910000, have three causes. Faults leave the producer few honest peers, whose uplinks then queue. A node
+[The figures of 0.3.0](figures-0.3.0.md#the-corpus) has the corpus. The late blocks that were traced, from seed 910000, have three causes. Faults leave the producer few honest peers, whose uplinks then queue. A node
 keeps one distant honest peer, and P5's bound on open requests allows only about half of the link rate. Or a restarted node has only long connections, all in slow start.

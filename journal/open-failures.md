@@ -56,7 +56,7 @@ which took a block every 625 ms from 1,530 to 1,080. It made the tests `overstat
 ## Hosts
 
 At `78af703`, 1,000 hosts missed the deadline in 8 of 12 blocks, by up to 6,431 ms; [the series](host-series.md#1000-hosts) has what is known. On 97 hosts, sentries
-and a mesh miss it with faults. [Performance](../docs/performance.md) has all figures, and [busy hosts](busy-hosts.md) the cause of the earlier gap to `d7c1c22`.
+and a mesh miss it with faults. [The figures of 0.3.0](figures-0.3.0.md) has the tables, and [busy hosts](busy-hosts.md) the cause of the earlier gap to `d7c1c22`.
 
 ## An independent check
 
