@@ -333,12 +333,12 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [first_height, last_height]
+              required: [first_height, last_height, headers]
               properties:
                 first_height: { $ref: "#/components/schemas/Unsigned" }
                 last_height: { $ref: "#/components/schemas/Unsigned", description: "At most 65,535 above first_height." }
                 headers:
-                  description: At most one for each height. Any other height must have exactly one header at the relay.
+                  description: One for each height. They select the blocks.
                   type: array
                   items: { $ref: "#/components/schemas/Header" }
       responses:
@@ -885,7 +885,7 @@ components:
         connected_peer_count: { $ref: "#/components/schemas/Unsigned" }
         oldest_height: { $ref: "#/components/schemas/OptionalUnsigned", description: The lowest height at which this relay holds a witness. }
         archive: { type: boolean, description: The relay fetches and keeps every witness. }
-        missing_witness_count: { $ref: "#/components/schemas/Unsigned", description: The witnesses that an archive should have stored by now. }
+        missing_witness_count: { $ref: "#/components/schemas/OptionalUnsigned", description: "The witnesses that an archive lacks, except live ones. It is null instead of 0 until the archive has caught up." }
         uptime_s: { $ref: "#/components/schemas/Unsigned" }
         started_at: { $ref: "#/components/schemas/Unsigned", description: The Unix time of the start in microseconds. }
         warnings: { type: array, items: { type: string } }

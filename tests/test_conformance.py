@@ -407,3 +407,16 @@ def test_range_resumes_after_truncations_and_a_restart(network: Network, connect
         return (get_error(result), result["witness"]) == (expected_error, b"".join(witnesses[1:]))
 
     wait_until(has_failed_at_the_gap, "the range ends at height 7")
+
+
+def test_range_needs_ascending_heights_and_each_header(network: Network, connect: Connect) -> None:
+    (relay,) = start_network(network, 1)
+    witness, header = publish_witness(relay, 1, 1000), build_header(1, relay.producer)
+    session = connect(relay)
+    session.call("post_headers", headers=[header])
+    for first_height, headers in ((2, [header]), (1, [])):
+        result = session.try_call("sync", height=first_height, last_height=1, headers=headers)
+        assert get_error(result) == ("invalid_request", False)
+    # The longest timeout that each driver can represent.
+    result = session.call("sync", timeout_s=9e9, height=1, last_height=1, headers=[header])
+    assert result["witness"] == witness

@@ -186,9 +186,11 @@ def test_server_follows_the_document(network: Network) -> None:
         api.call(first, "createBuffer", 503, {"socket_id": secrets.token_hex(32)})
     assert api.call(first, "getWitness", 200, timeout_ms=TIMEOUT_S * 1000) == b"first"
     api.call(first, "getCommitment", 200)
-    heights = {"first_height": 1, "last_height": 2}
+    headers = [build_header(height, first.producer) for height in (1, 2)]
+    heights = {"first_height": 1, "last_height": 2, "headers": headers}
     assert b'}\nfirst{"error":' in api.call(first, "syncWitnesses", 200, heights, timeout_ms=0)
-    api.call(first, "syncWitnesses", 404, {**heights, "first_height": 2}, timeout_ms=0)
+    heights |= {"first_height": 2, "headers": headers[1:]}
+    api.call(first, "syncWitnesses", 404, heights, timeout_ms=0)
     api.call(first, "importWitness", 200, b"first")
     api.call(first, "importWitness", 409, b"second")
     api.call(first, "importWitness", 404, b"first", height=2, timeout_ms=0)

@@ -1,11 +1,13 @@
-"""The Python client's use of a caller's memory."""
+"""What only the Python client has: a caller's memory, and timeouts that are floats."""
 
 import importlib
 import io
+import math
 from pathlib import Path
 from types import ModuleType
 
 import pytest
+from relay import Network, build_header, build_schedule, format_block
 
 
 @pytest.fixture
@@ -25,3 +27,22 @@ def test_memory_of_a_witness_is_reused_after_a_shorter_one(client: ModuleType) -
     first = client.read_witness(io.BytesIO(b"longer"), 6, None)
     second = client.read_witness(io.BytesIO(b"abc"), 3, first)
     assert client.read_witness(io.BytesIO(b"fifth"), 5, second).obj is first.obj
+
+
+@pytest.mark.parametrize("timeout_s", [math.inf, 1e300, -1])
+def test_any_timeout_reads_a_witness_that_the_relay_has(
+    client: ModuleType, network: Network, timeout_s: float
+) -> None:
+    (relay,) = network.add_relays(1)
+    network.start()
+    relay.call("PUT", f"/v1/witnesses/{format_block(1)}", b"first")
+    header = build_header(1, relay.producer)
+    turns = [turn | {"version": 1} for turn in build_schedule(relay.producer)["turns"]]
+    connection = client.Client(relay.api_address, relay.token)
+    session_type = importlib.import_module("witness_relay").Session
+    with session_type(connection, {"epoch": 0, "turns": turns}, [header]) as session:
+        session.synchronize()
+        witnesses = session.sync_witnesses(1, 1, [header], timeout_s)
+        assert [bytes(witness.data) for witness in witnesses] == [b"first"]
+        assert session.wait_for_witness(1, header["block_hash"], None, timeout_s).data == b"first"
+        assert connection.read_witness(1, header["block_hash"], timeout_s).data == b"first"

@@ -21,12 +21,15 @@ const (
 // SyncWitnesses yields the witnesses from firstHeight to lastHeight in order, final or not, which
 // the relay fetches ahead of the loop. Their Bytes are valid until the next iteration.
 //
-// headers select the blocks: a height without one must have exactly one posted header. It resumes
-// after a restart of the relay. An error ends the loop, also that of a witness which has not arrived
-// within 30 s.
-func (s *Session) SyncWitnesses(ctx context.Context, firstHeight, lastHeight uint64, headers ...Header) iter.Seq2[Witness, error] {
+// headers select the blocks, and must have one item for each height. It resumes after a restart of
+// the relay. An error ends the loop, also that of a witness which has not arrived within 30 s.
+func (s *Session) SyncWitnesses(ctx context.Context, firstHeight, lastHeight uint64, headers []Header) iter.Seq2[Witness, error] {
 	return func(yield func(Witness, error) bool) {
-		reader := rangeReader{session: s, height: firstHeight, isDone: firstHeight > lastHeight, lastHeight: lastHeight, headers: headers, yield: yield}
+		if firstHeight > lastHeight {
+			yield(Witness{}, newAPIError(http.StatusBadRequest, ErrInvalidRequest, "firstHeight %d is above lastHeight %d", firstHeight, lastHeight))
+			return
+		}
+		reader := rangeReader{session: s, height: firstHeight, lastHeight: lastHeight, headers: headers, yield: yield}
 		var unavailableErr error
 		err := s.runCall(ctx, nil, func(ctx context.Context, to target) (err error) {
 			for err == nil && !reader.isDone {
@@ -55,12 +58,12 @@ type rangeReader struct {
 type syncRequest struct {
 	FirstHeight uint64   `json:"first_height"`
 	LastHeight  uint64   `json:"last_height"`
-	Headers     []Header `json:"headers,omitempty"`
+	Headers     []Header `json:"headers"`
 }
 
 func (r *rangeReader) readPage(ctx context.Context, to target) error {
 	s := r.session
-	page := syncRequest{FirstHeight: r.height, LastHeight: r.height + min(r.lastHeight-r.height, pageHeightCount-1)}
+	page := syncRequest{FirstHeight: r.height, LastHeight: r.height + min(r.lastHeight-r.height, pageHeightCount-1), Headers: []Header{}}
 	s.mu.Lock()
 	for _, header := range r.headers {
 		if page.FirstHeight <= header.Height && header.Height <= page.LastHeight {

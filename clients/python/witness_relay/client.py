@@ -15,6 +15,8 @@ Json = dict[str, Any]
 
 # How long the relay may be silent, beyond the wait that a request asks for.
 RESPONSE_TIMEOUT_S = 10.0
+# The longest wait in one request: a socket's timeout must be below 2^31 ms.
+WAIT_S_MAX = 2e6
 # What a proxy answers while the relay is down or slow.
 PROXY_RETRY_STATUSES = {408, 429, 500, 502, 503, 504}
 IDLE_CONNECTIONS_MAX = 16
@@ -90,7 +92,7 @@ class Client:
         instance: str = "",
     ) -> Witness:
         """Wait up to `wait_s` for a block's witness. The read-only token permits this request."""
-        block = height, parse_hash(block_hash)
+        block, wait_s = (height, parse_hash(block_hash)), clamp_wait(wait_s)
         path = f"{format_path(block)}?stream=true&timeout_ms={round(wait_s * 1000)}"
         with self.open_response("GET", path, b"", instance, wait_s) as response:
             root = parse_hash(response.headers.get("Witness-Root", ""))
@@ -159,6 +161,10 @@ class Client:
             error = parse_error(response.status, parse_json(response.read()))
             error.instance = instance
             raise error
+
+
+def clamp_wait(wait_s: float) -> float:
+    return min(max(0, wait_s), WAIT_S_MAX)
 
 
 def parse_hash(text: str) -> str:

@@ -14,6 +14,8 @@ from .client import (
     Json,
     RelayError,
     Witness,
+    clamp_wait,
+    create_api_error,
     format_path,
     parse_error,
     parse_hash,
@@ -22,6 +24,7 @@ from .client import (
 )
 from .delivery import Delivery, describe_change
 from .state import Entry, Target, parse_header
+from .view import check_unsigned
 
 Verdict = Literal["valid", "invalid", "error"]
 Result = TypeVar("Result")
@@ -124,14 +127,17 @@ class Session:
         self,
         first_height: int,
         last_height: int,
-        headers: Iterable[Json] = (),
+        headers: Iterable[Json],
         timeout_s: float = TIMEOUT_S,
     ) -> Iterator[Witness]:
         """Yield the witnesses of a range in order, final or not, which the relay fetches ahead.
 
-        `headers` select the blocks: a height without one must have exactly one posted header.
+        `headers` select the blocks, and must have one item for each height.
         `timeout_s` applies to each witness, whose `data` is valid until the next one.
         """
+        if check_unsigned(first_height) > check_unsigned(last_height):
+            message = f"first_height {first_height} is above last_height {last_height}"
+            raise create_api_error(400, "invalid_request", message)
         headers, epoch = list(map(parse_header, headers)), self._state.target.epoch
         page: Iterator[Witness] = iter(())
 
@@ -209,6 +215,7 @@ class Session:
         with self._lock:
             headers = [self._state.build_header(it) for it in headers if it["height"] in heights]
         request = {"first_height": heights[0], "last_height": heights[-1], "headers": headers}
+        timeout_s = clamp_wait(timeout_s)
         path = f"/v1/sync?epoch={target.epoch}&timeout_ms={round(timeout_s * 1000)}"
         body, wait_s, data = json.dumps(request).encode(), timeout_s + DISK_WAIT_S, None
         with self._client.open_response("POST", path, body, target.instance, wait_s) as response:

@@ -60,8 +60,9 @@ pub struct HistoryReport {
     pub oldest_height: Option<u64>,
     /// The node fetches and keeps every witness.
     pub archive: bool,
-    /// The witnesses that an archive knows of, and should have stored by now.
-    pub missing_witness_count: usize,
+    /// The witnesses that an archive knows of and lacks, except live ones. It is `None` instead of 0
+    /// until the archive has caught up.
+    pub missing_witness_count: Option<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -31,8 +31,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 pub struct SyncRequest {
     pub first_height: u64,
     pub last_height: u64,
-    /// At most one for each height. A height without one must have exactly one header at the relay.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    /// One for each height.
     pub headers: Vec<PostedHeader>,
 }
 
@@ -72,7 +71,8 @@ struct Page {
 
 impl Client {
     /// Reads the witnesses at `heights`, final or not, which the relay fetches ahead of the reader. It
-    /// waits up to `timeout` for each. `headers` are posted, and select the blocks at their heights.
+    /// waits up to `timeout` for each. `headers` must have one item for each height. They are posted,
+    /// and select the blocks.
     pub fn sync_witnesses(
         &self,
         heights: RangeInclusive<u64>,
@@ -91,6 +91,12 @@ impl WitnessRange {
     /// After a cut connection or a restart of the relay it resumes by itself, for up to the timeout.
     /// After an error or a cancellation, the next call tries the same height again.
     pub async fn read_witness(&mut self) -> Result<Option<RangeWitness>> {
+        let (first_height, last_height) = (self.heights.start(), self.heights.end());
+        // An exhausted `heights` has equal bounds.
+        if first_height > last_height {
+            let message = format!("first_height {first_height} is above last_height {last_height}");
+            return Err(Error::create_api(400, "invalid_request", message));
+        }
         let mut failed_at = None;
         while !self.heights.is_empty() {
             match self.try_read_witness().await {

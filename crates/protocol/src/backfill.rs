@@ -29,8 +29,6 @@ pub(crate) struct Backfill {
     due: BTreeSet<BlockId>,
     /// The one block that is sought although no peer is known to hold it.
     searched: Option<BlockId>,
-    /// The entries that have had a failed attempt.
-    failed_count: usize,
     /// The entries that are not counted as missing. Each is due, or has had a failed attempt.
     abandoned: BTreeSet<BlockId>,
 }
@@ -46,7 +44,6 @@ impl Backfill {
         let due_at = now.saturating_add(delay_us);
         self.entries.insert(block, Entry { delay_us, due_at, expires_at: None });
         self.delayed.insert((due_at, block));
-        self.failed_count += usize::from(delay_us > ATTEMPT_US);
     }
 
     /// Returns false if `block` had no entry.
@@ -69,7 +66,6 @@ impl Backfill {
         self.delayed.remove(&(entry.due_at, block));
         self.due.remove(&block);
         self.searched.take_if(|searched| *searched == block);
-        self.failed_count -= usize::from(entry.delay_us > ATTEMPT_US);
         Some(entry.delay_us)
     }
 
@@ -105,9 +101,13 @@ impl Backfill {
         }
     }
 
-    /// Returns the number of witnesses that are due, or have had a failed attempt.
-    pub fn count_missing(&self) -> usize {
-        let is_first_attempt = |block: &&BlockId| self.entries[block].delay_us == ATTEMPT_US;
-        self.failed_count + self.due.iter().filter(is_first_attempt).count() - self.abandoned.len()
+    /// Returns the number of missing witnesses. Those of `live_blocks` count once their first attempt is due.
+    pub fn count_missing(&self, live_blocks: impl Iterator<Item = BlockId>) -> usize {
+        let is_expected = |block: &BlockId| {
+            self.entries.get(block).is_some_and(|entry| entry.delay_us == ATTEMPT_US)
+                && !self.due.contains(block)
+        };
+        let expected_blocks = BTreeSet::from_iter(live_blocks.filter(is_expected));
+        self.entries.len() - self.abandoned.len() - expected_blocks.len()
     }
 }

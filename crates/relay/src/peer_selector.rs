@@ -7,19 +7,22 @@ use witness_client::types::{PeerLabel, PublicKey};
 const PREFIX_LEN_MIN: usize = 8;
 const LISTED_LABELS_MAX: usize = 5;
 
-/// Returns the only one of `candidates` that has `selector` as its name, or as the start of its
-/// identity. A whole identity selects no other node that has it as a name.
-pub fn select_peer(selector: &str, mut candidates: Vec<PeerLabel>) -> Result<PublicKey> {
+/// Returns true if `selector` is the name of `label`, or the start of its identity. A whole identity
+/// selects no other node that has it as a name.
+pub fn is_selected(selector: &str, PeerLabel { identity, name }: &PeerLabel) -> bool {
     let prefix = selector.trim().to_ascii_lowercase();
-    let whole_identity = prefix.parse::<PublicKey>().ok();
-    let is_prefix = prefix.len() >= PREFIX_LEN_MIN && prefix.bytes().all(|b| b.is_ascii_hexdigit());
-    candidates.retain(|PeerLabel { identity, name }| match whole_identity {
-        Some(expected) => *identity == expected,
-        None => {
+    match prefix.parse::<PublicKey>() {
+        Ok(expected) => *identity == expected,
+        Err(_) => {
             name.as_deref() == Some(selector)
-                || (is_prefix && identity.to_string().starts_with(&prefix))
+                || (prefix.len() >= PREFIX_LEN_MIN && identity.to_string().starts_with(&prefix))
         }
-    });
+    }
+}
+
+/// Returns the only one of `candidates` that `selector` selects.
+pub fn select_peer(selector: &str, mut candidates: Vec<PeerLabel>) -> Result<PublicKey> {
+    candidates.retain(|label| is_selected(selector, label));
     match &candidates[..] {
         [label] => Ok(label.identity),
         [] => bail!(

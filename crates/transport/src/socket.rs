@@ -120,8 +120,8 @@ impl SocketOptions {
         let granted_bytes = socket.recv_buffer_size()?.min(socket.send_buffer_size()?) as usize / 2;
         if (SOCKET_BUFFER_BYTES..MESH_SOCKET_BUFFER_BYTES).contains(&granted_bytes) {
             self.warnings.push(format!(
-                "socket buffers are capped at {granted_bytes} bytes, which slows a fixed mesh with \
-                 long paths: run `sysctl -w net.core.rmem_max={MESH_SOCKET_BUFFER_BYTES} \
+                "socket buffers are capped at {granted_bytes} bytes, which slows long paths \
+                 of a node without a roster: run `sysctl -w net.core.rmem_max={MESH_SOCKET_BUFFER_BYTES} \
                  net.core.wmem_max={MESH_SOCKET_BUFFER_BYTES}` and restart"
             ));
         }

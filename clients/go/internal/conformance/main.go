@@ -96,7 +96,7 @@ func runCommand(client *witnessrelay.Client, session *witnessrelay.Session, c co
 		return object{"witness_root": commitment.WitnessRoot, "producer": commitment.Producer, "elapsed_s": time.Since(start).Seconds()}, err
 	case "sync":
 		var content []byte
-		for witness, err := range session.SyncWitnesses(ctx, c.Height, c.LastHeight, c.Headers...) {
+		for witness, err := range session.SyncWitnesses(ctx, c.Height, c.LastHeight, c.Headers) {
 			if err != nil {
 				return nil, errors.Join(err, os.WriteFile(c.Path, content, 0o600))
 			}

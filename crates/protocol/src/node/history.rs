@@ -122,12 +122,23 @@ impl<S: ChunkScheme> Node<S> {
         HistoryReport {
             oldest_height: self.find_oldest_height(),
             archive: self.is_archive(),
-            missing_witness_count: self
-                .history
-                .backfill
-                .as_ref()
-                .map_or(0, Backfill::count_missing),
+            missing_witness_count: self.count_missing_witnesses(),
         }
+    }
+
+    /// Returns `None` instead of 0 while an archive is still learning which blocks exist.
+    fn count_missing_witnesses(&self) -> Option<usize> {
+        let Some(backfill) = &self.history.backfill else { return Some(0) };
+        // The latest header may precede its commitment.
+        let latest_height = self.store.get_header_height();
+        let headers = self.store.list_headers(latest_height.unwrap_or(u64::MAX));
+        let awaited_blocks = (headers.take_while(|header| Some(header.height) == latest_height))
+            .map(|header| BlockId { height: header.height, block_hash: header.block_hash })
+            .filter(|block| self.store.find_choice_id(*block).is_none());
+        let count = backfill.count_missing(self.transfers.list_live_blocks().chain(awaited_blocks));
+        let knows_all_blocks =
+            self.store.get_waiting_for().is_none() && self.history.deferred_finality.is_none();
+        (count > 0 || knows_all_blocks).then_some(count)
     }
 
     fn find_oldest_height(&self) -> Option<u64> {
@@ -138,13 +149,6 @@ impl<S: ChunkScheme> Node<S> {
     /// Returns the lowest height that the peers of the latest prefetches have claimed to hold.
     pub fn find_peer_oldest_height(&self) -> Option<u64> {
         self.history.holdings.find_oldest_height()
-    }
-
-    /// Returns the headers at `height` that name the scheduled producer.
-    pub fn list_headers_at(&self, height: u64) -> Vec<Header> {
-        let producer = self.get_schedule().get_producer(height);
-        let headers = self.store.list_headers(height).take_while(|it| it.height == height);
-        headers.filter(|header| producer.is_none_or(|it| it == header.producer)).collect()
     }
 
     /// Like [`Self::get_state`] for a block that is being prefetched: a final commitment can still return.

@@ -146,7 +146,7 @@ fn archive_fetches_the_witnesses_of_final_headers_and_counts_those_that_nobody_h
     blocks.iter().for_each(|block| network.submit_header(2, block));
     network.advance_time(15_000);
     let expected =
-        HistoryReport { oldest_height: Some(1), archive: true, missing_witness_count: 10 };
+        HistoryReport { oldest_height: Some(1), archive: true, missing_witness_count: Some(10) };
     assert_eq!(network.get_node(2).describe_history(), expected);
 
     // A later attempt finds what a peer has since imported.
@@ -154,7 +154,7 @@ fn archive_fetches_the_witnesses_of_final_headers_and_counts_those_that_nobody_h
     blocks[30..].iter().for_each(|block| store_block(&mut network, 1, block));
     network.start_node(1);
     network.advance_time(25_000);
-    assert_eq!(network.get_node(2).describe_history().missing_witness_count, 0);
+    assert_eq!(network.get_node(2).describe_history().missing_witness_count, Some(0));
     assert_eq!(network.hosts[2].stored_bodies.len(), blocks.len());
 }
 
@@ -234,8 +234,31 @@ fn archive_that_has_missed_a_rollback_fetches_the_new_branch() {
     network.call_node(2, |core, now| core.update_chain(now, &view)).unwrap();
     network.advance_time(15_000);
     assert!(network.hosts[2].stored_bodies.contains_key(&block.get_commitment_id()));
-    assert_eq!(network.get_node(2).list_headers_at(1), []);
+    assert_eq!(network.get_state(2, &abandoned), WitnessState::AwaitingHeader);
     assert_eq!(network.get_node(2).get_chain_view().finalized_height, Some(1));
+}
+
+#[test]
+fn wiped_archive_reports_no_missing_witness_only_once_it_has_all() {
+    let (mut network, blocks) = (start_with_archive(), generate_blocks(20, KIB));
+    (0..3).for_each(|node| network.crash_node(node));
+    blocks.iter().for_each(|block| store_block(&mut network, 0, block));
+    (0..3).for_each(|node| network.start_node(node));
+    let is_complete =
+        |network: &Network| network.get_node(2).describe_history().missing_witness_count == Some(0);
+    for time_ms in (0..10_000).step_by(50) {
+        let stored_count = network.hosts[2].stored_bodies.len();
+        assert_eq!(is_complete(&network), stored_count == blocks.len(), "time_ms is {time_ms}");
+        network.advance_time(50);
+    }
+    assert!(is_complete(&network));
+
+    // A live witness is not missing while it is on its way.
+    network.publish_block(&Block::new(PRODUCER, 21, 4096 * KIB));
+    for _ in 0..1000 {
+        network.advance_time(1);
+        assert!(is_complete(&network));
+    }
 }
 
 #[test]
@@ -245,10 +268,10 @@ fn archive_counts_neither_an_abandoned_block_nor_one_that_has_arrived_as_missing
     network.publish_block(&blocks[0]);
     network.submit_header(2, &blocks[1]);
     network.advance_time(45_000);
-    assert_eq!(network.get_node(2).describe_history().missing_witness_count, 1);
+    assert_eq!(network.get_node(2).describe_history().missing_witness_count, Some(1));
     network.publish_block(&blocks[1]);
     network.advance_time(1000);
-    assert_eq!(network.get_node(2).describe_history().missing_witness_count, 0);
+    assert_eq!(network.get_node(2).describe_history().missing_witness_count, Some(0));
 }
 
 #[test]

@@ -39,7 +39,6 @@ pub(super) enum Cause {
     /// No commitment has a verdict's root.
     UnknownRoot(WitnessState),
     AmbiguousVerdict,
-    AmbiguousBlock,
     BeyondRetention,
     InstanceChanged,
     WitnessTooLarge,
@@ -115,7 +114,6 @@ impl Cause {
                 (409, "witness_not_available", may_lack_commitment)
             }
             Self::AmbiguousVerdict => (409, "ambiguous_verdict", false),
-            Self::AmbiguousBlock => (409, "ambiguous_block", false),
             Self::BeyondRetention => (409, "beyond_retention", false),
             Self::InstanceChanged => (412, "instance_changed", true),
             Self::WitnessTooLarge => (413, "witness_too_large", false),

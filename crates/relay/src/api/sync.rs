@@ -2,8 +2,10 @@
 //!
 //! The core prefetches ahead of the reader. Each witness is whole before its first byte is sent, so a
 //! missing one ends the response with an error line, and not with a cut.
+//!
+//! Only the request's headers select the blocks. A posted header has no parent hash, so the relay cannot
+//! tell whether a reorg has abandoned it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -56,12 +58,12 @@ pub(super) async fn post_sync(
     JsonBody(json): JsonBody<Box<RawValue>>,
 ) -> Result<Response, ApiError> {
     let request: SyncRequest = run_blocking(move || parse_json(json.get().as_bytes())).await?;
-    let headers = index_headers(&request)?;
+    let headers = sort_headers(request)?;
     let permit = api.sync_slots.clone().try_acquire_owned().map_err(|_| {
         ApiError::new(Cause::TooManyReads, format!("{SYNC_CALLS_MAX} other ranges are being read"))
     })?;
     let epoch = query.epoch.unwrap_or(api.relay.engine.query_node(|it| it.get_chain_view().epoch));
-    if api.add_headers(epoch, &request.headers).await? {
+    if api.add_headers(epoch, &headers).await? {
         api.sync_records().await?;
     }
     let mut reader = RangeReader {
@@ -69,8 +71,7 @@ pub(super) async fn post_sync(
         closer,
         epoch,
         timeout_ms: query.timeout_ms.unwrap_or(DEFAULT_SYNC_TIMEOUT.as_millis() as u64),
-        heights: request.first_height..=request.last_height,
-        headers,
+        headers: headers.into_iter(),
         witness: None,
         unprefetched_bytes: BYTES_PER_PREFETCH,
         _permit: permit,
@@ -83,28 +84,38 @@ pub(super) async fn post_sync(
     Ok(([(CONTENT_TYPE, SYNC_CONTENT_TYPE)], Body::from_stream(body)).into_response())
 }
 
-/// Validates `request`, and returns its headers by height.
-fn index_headers(request: &SyncRequest) -> Result<BTreeMap<u64, PostedHeader>, ApiError> {
-    let SyncRequest { first_height, last_height, ref headers } = *request;
+/// Returns the headers of `request` in ascending order, if it has exactly one for each height.
+fn sort_headers(request: SyncRequest) -> Result<Vec<PostedHeader>, ApiError> {
+    let SyncRequest { first_height, last_height, mut headers } = request;
     if last_height.checked_sub(first_height).is_none_or(|span| span >= SYNC_HEIGHTS_MAX) {
         return Err(ApiError::invalid_request(format!(
             "first_height is {first_height} and last_height is {last_height}: expected 1 to \
              {SYNC_HEIGHTS_MAX} ascending heights"
         )));
     }
-    let mut indexed = BTreeMap::new();
-    for header in headers {
-        let height = header.height;
-        if !(first_height..=last_height).contains(&height)
-            || indexed.insert(height, *header).is_some()
-        {
-            return Err(ApiError::invalid_request(format!(
-                "headers has an excess item at height {height}: expected at most one for each \
-                 height from {first_height} to {last_height}"
-            )));
+    headers.sort_unstable_by_key(|header| header.height);
+    let (mut heights, mut actual) =
+        (first_height..=last_height, headers.iter().map(|it| it.height));
+    let problem = loop {
+        match (heights.next(), actual.next()) {
+            (None, None) => return Ok(headers),
+            (expected, actual) if expected == actual => {}
+            (Some(height), actual) if actual.is_none_or(|it| it > height) => {
+                break format!("no item at height {height}");
+            }
+            (_, actual) => {
+                break format!("an excess item at height {}", actual.unwrap_or_default());
+            }
         }
-    }
-    Ok(indexed)
+    };
+    Err(ApiError::invalid_request(format!(
+        "headers has {problem}: expected one for each height from {first_height} to {last_height}, \
+         because the relay cannot know which block is on the chain"
+    )))
+}
+
+fn get_block(header: &PostedHeader) -> BlockId {
+    BlockId { height: header.height, block_hash: header.block_hash }
 }
 
 fn format_line(value: &impl Serialize) -> Bytes {
@@ -119,8 +130,7 @@ struct RangeReader {
     epoch: u64,
     timeout_ms: u64,
     /// Those whose witnesses have not begun.
-    heights: std::ops::RangeInclusive<u64>,
-    headers: BTreeMap<u64, PostedHeader>,
+    headers: std::vec::IntoIter<PostedHeader>,
     /// The witness that is being sent.
     witness: Option<(BlockId, WitnessReader)>,
     /// What has been sent since the latest prefetch.
@@ -141,21 +151,21 @@ impl RangeReader {
             tokio::task::coop::consume_budget().await;
         }
         Ok(self.start_witness().await.unwrap_or_else(|error| {
-            self.heights.by_ref().for_each(drop);
+            self.headers = Default::default();
             Some(format_line(&error.into_sync_failure()))
         }))
     }
 
     /// Waits for the next witness, and returns its line, or `None` after the last one.
     async fn start_witness(&mut self) -> Result<Option<Bytes>, ApiError> {
-        let Some(height) = self.heights.next() else { return Ok(None) };
+        let Some(header) = self.headers.next() else { return Ok(None) };
         // A sync that is faster than the disk would lose the writes of this relay's share.
         let wait_end = Instant::now() + WRITE_BACKLOG_WAIT_MAX;
         while self.api.relay.body_queue.has_write_backlog() && Instant::now() < wait_end {
             tokio::time::sleep(PREFETCH_INTERVAL / 4).await;
         }
         let deadline = WaitQuery { timeout_ms: self.timeout_ms }.compute_deadline();
-        let (commitment, line) = self.wait_for_witness(height, deadline).await?;
+        let (commitment, line) = self.wait_for_witness(header, deadline).await?;
         self.unprefetched_bytes +=
             commitment.witness_len.max(BYTES_PER_PREFETCH / WITNESSES_PER_PREFETCH);
         let block = BlockId::from(&commitment);
@@ -172,30 +182,19 @@ impl RangeReader {
 
     async fn wait_for_witness(
         &mut self,
-        height: u64,
+        header: PostedHeader,
         deadline: Instant,
     ) -> Result<(Commitment, Bytes), ApiError> {
-        let api = self.api.clone();
+        let (api, block, height) = (self.api.clone(), get_block(&header), header.height);
         loop {
-            let block = api.relay.engine.query_node(|node| {
-                node.get_chain_view().check_epoch(self.epoch)?;
-                self.find_block(node, height)
-            })?;
+            api.relay.engine.query_node(|node| node.get_chain_view().check_epoch(self.epoch))?;
             let recheck_at = deadline.min(Instant::now() + PREFETCH_INTERVAL);
-            let state = match block {
-                None => {
-                    super::half_close::cancel_on_eof(tokio::time::sleep_until(recheck_at)).await;
-                    WitnessState::AwaitingHeader
-                }
-                Some(block) => {
-                    api.wait_until_ready(block, deadline).await?;
-                    match self.poll_witness(block, recheck_at).await {
-                        Ok(found) => return Ok(found),
-                        Err(state) => state,
-                    }
-                }
+            api.wait_until_ready(block, deadline).await?;
+            let state = match self.poll_witness(header, recheck_at).await {
+                Ok(found) => return Ok(found),
+                Err(state) => state,
             };
-            let find_conflict = |node: &RelayNode| node.find_root_conflict(block?);
+            let find_conflict = |node: &RelayNode| node.find_root_conflict(block);
             if let Some(conflict) = api.relay.engine.query_node(find_conflict) {
                 let message = format!("height {height}: {conflict}");
                 return Err(ApiError::new(Cause::WitnessConflict, message));
@@ -207,27 +206,26 @@ impl RangeReader {
         }
     }
 
-    /// Prefetches if that is due, and waits for `block` until `recheck_at`.
+    /// Prefetches if that is due, and waits for the block of `header` until `recheck_at`.
     async fn poll_witness(
         &mut self,
-        block: BlockId,
+        header: PostedHeader,
         recheck_at: Instant,
     ) -> Result<(Commitment, Bytes), WitnessState> {
-        let api = self.api.clone();
+        let (api, block) = (self.api.clone(), get_block(&header));
         let is_missing =
             api.relay.engine.query_node(|node| node.get_state(block)) != WitnessState::Available;
         if is_missing || self.unprefetched_bytes >= BYTES_PER_PREFETCH {
             self.unprefetched_bytes = 0;
             api.relay.engine.update_node(|node, now| {
                 // Finality removes a header together with its commitment.
-                let header = self.headers.get(&block.height);
                 if node.get_prefetch_state(block) == WitnessState::AwaitingHeader
                     && node.get_chain_view().epoch == self.epoch
                 {
-                    header.into_iter().for_each(|header| node.add_header(now, *header));
+                    node.add_header(now, header);
                 }
-                let heights = (block.height..=*self.heights.end()).take(PREFETCH_BLOCKS_MAX);
-                let blocks = heights.map_while(|height| self.find_block(node, height).ok()?);
+                let headers = [&header].into_iter().chain(self.headers.as_slice());
+                let blocks = headers.take(PREFETCH_BLOCKS_MAX).map(get_block);
                 node.prefetch_witnesses(now, &Vec::from_iter(blocks));
             });
         }
@@ -243,32 +241,5 @@ impl RangeReader {
             node.record_read(block);
             Ok((announcement.commitment, format_line(&describe_commitment(node, &announcement))))
         })
-    }
-
-    /// Returns the block of the request's header at `height`, or else of the relay's only one.
-    fn find_block(&self, node: &RelayNode, height: u64) -> Result<Option<BlockId>, ApiError> {
-        if let Some(header) = self.headers.get(&height) {
-            return Ok(Some(BlockId { height, block_hash: header.block_hash }));
-        }
-        match node.list_headers_at(height)[..] {
-            [] => Ok(None),
-            // A relay that missed a rollback's own finality does not know how deep it was.
-            _ if self.epoch > 0 && Some(height) <= node.get_chain_view().finalized_height => {
-                let message = format!(
-                    "height {height} is final, so its header may precede the rollback to epoch {}: \
-                     select the block in `headers`",
-                    self.epoch
-                );
-                Err(ApiError::new(Cause::AmbiguousBlock, message))
-            }
-            [header] => Ok(Some(BlockId { height, block_hash: header.block_hash })),
-            [first, second, ..] => Err(ApiError::new(
-                Cause::AmbiguousBlock,
-                format!(
-                    "height {height} has headers for the blocks {} and {}: select one in `headers`",
-                    first.block_hash, second.block_hash
-                ),
-            )),
-        }
     }
 }

@@ -59,7 +59,7 @@ fn format_view(view: &ChainView) -> String {
     let rows = [
         ("epoch", view.epoch.to_string()),
         ("finalized height", format_optional(view.finalized_height)),
-        ("roster version", format_optional(view.roster_version)),
+        ("stated roster version", format_optional(view.roster_version)),
     ];
     let summary = format_table(&[], rows.map(|(name, value)| [name.to_owned(), value]));
     format!("{summary}\n\n{}", format_turns(&view.turns))

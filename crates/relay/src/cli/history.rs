@@ -8,7 +8,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::StreamExt;
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
@@ -19,7 +19,7 @@ use witness_commitment::Commitment;
 use witness_relay::files::read_text;
 
 use super::connection::ConnectionArguments;
-use super::output::format_bytes;
+use super::output::{format_bytes, format_witness_count};
 use super::transfer::{open_witness, stream_pieces};
 
 const WITNESS_EXTENSION: &str = "witness";
@@ -35,9 +35,9 @@ pub struct SyncArguments {
     /// Write each witness and its commitment here. The command skips intact files that match --headers
     #[arg(long, short, value_name = "DIRECTORY")]
     output_directory: PathBuf,
-    /// A JSON list of the blocks' headers, as for POST /v1/headers. Default: the relay's headers
+    /// A JSON list of the blocks' headers, as for POST /v1/headers, with one for each height
     #[arg(long, value_name = "FILE")]
-    headers: Option<PathBuf>,
+    headers: PathBuf,
     /// How long to wait for each witness, and for a relay that restarts
     #[arg(long, value_name = "MILLISECONDS", default_value_t = 30_000)]
     timeout_ms: u64,
@@ -89,14 +89,16 @@ pub async fn sync_witnesses(arguments: SyncArguments) -> Result<()> {
         first_height <= last_height,
         "FIRST_HEIGHT {first_height} is above LAST_HEIGHT {last_height}"
     );
-    let headers = arguments.headers.as_deref().map(read_headers).transpose()?.unwrap_or_default();
+    let headers = read_headers(&arguments.headers)?;
+    if let Some(height) = (*first_height..=*last_height).find(|it| !headers.contains_key(it)) {
+        bail!("{} has no header at height {height}", arguments.headers.display());
+    }
     let client = arguments.connection.create_client()?;
     // Otherwise a wrong address would be retried for the whole timeout.
     client.check_health().await?;
     let describe_failure = || format!("cannot write {}", output_directory.display());
     fs::create_dir_all(output_directory).with_context(describe_failure)?;
     let progress = create_progress_bar((last_height - first_height).saturating_add(1));
-    // A height without a header is read again: only the relay can tell which block it has now.
     let present_heights: Vec<u64> = headers
         .range(first_height..=last_height)
         .filter(|(_, header)| has_witness(output_directory, header))
@@ -122,8 +124,8 @@ pub async fn sync_witnesses(arguments: SyncArguments) -> Result<()> {
     rustix::fs::syncfs(File::open(output_directory)?).with_context(describe_failure)?;
     drop(progress);
     arguments.connection.print_result(&summary, |it| {
-        let (count, size) = (it.witness_count, format_bytes(it.byte_count));
-        format!("Read {count} witnesses, {size}. The directory already had {}.", it.skipped_count)
+        let (count, size) = (format_witness_count(it.witness_count), format_bytes(it.byte_count));
+        format!("Read {count}, {size}. The directory already had {}.", it.skipped_count)
     })
 }
 
@@ -138,14 +140,20 @@ fn read_headers(path: &Path) -> Result<BTreeMap<u64, PostedHeader>> {
     Ok(indexed)
 }
 
-/// The witness gets its name last, and only when it is complete.
+/// Each file gets its name only when it is complete, and the witness last.
 fn write_witness(directory: &Path, witness: &RangeWitness) -> Result<()> {
     let commitment = &witness.commitment.announcement.commitment;
     let path = build_witness_path(directory, commitment.height, commitment.block_hash);
-    fs::write(path.with_extension("json"), serde_json::to_vec(&witness.commitment)?)?;
-    let partial_path = path.with_extension("partial");
-    File::create(&partial_path)?.write_all(&witness.bytes)?;
-    Ok(fs::rename(partial_path, path)?)
+    // Another `sync` may write the same block.
+    let lock_file = File::open(directory)?;
+    lock_file.lock()?;
+    let (partial_path, json) =
+        (path.with_extension("partial"), serde_json::to_vec(&witness.commitment)?);
+    for (path, bytes) in [(path.with_extension("json"), &json[..]), (path, &witness.bytes)] {
+        fs::write(&partial_path, bytes)?;
+        fs::rename(&partial_path, path)?;
+    }
+    Ok(())
 }
 
 fn build_witness_path(directory: &Path, height: u64, block_hash: Hash) -> PathBuf {
@@ -218,7 +226,7 @@ pub async fn import_witnesses(arguments: ImportArguments) -> Result<()> {
     drop(progress);
     arguments.connection.print_result(&summary, |it| {
         let (count, size) = (it.witness_count, format_bytes(it.byte_count));
-        format!("Imported {count} of {} witnesses, {size}.", paths.len())
+        format!("Imported {count} of {}, {size}.", format_witness_count(paths.len() as u64))
     })?;
     last_error.map_or(Ok(()), Err)
 }

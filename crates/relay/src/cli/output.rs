@@ -50,6 +50,10 @@ pub fn format_variant(variant: impl serde::Serialize) -> String {
     std::fmt::from_fn(|formatter| variant.serialize(formatter)).to_string()
 }
 
+pub fn format_witness_count(count: u64) -> String {
+    format!("{count} witness{}", if count == 1 { "" } else { "es" })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

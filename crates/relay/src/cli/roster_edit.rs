@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use witness_client::types::{PublicKey, Roster, RosterNode};
 use witness_relay::config::read_roster_file;
 use witness_relay::files::replace_file;
-use witness_relay::peer_selector::select_peer;
+use witness_relay::peer_selector::{is_selected, select_peer};
 
 use super::output::print_line;
 use super::roster_diff::{check_successor, format_diff};
@@ -39,7 +39,7 @@ pub struct AddArguments {
     /// The rate of its uplink
     #[arg(long, value_name = "MBIT")]
     uplink_mbit: u32,
-    /// The name that commands and logs show
+    /// The name that commands and logs show. It must select no other node
     #[arg(long)]
     name: Option<String>,
     /// A key whose witnesses enter the network at this node. Repeatable
@@ -80,6 +80,13 @@ pub fn add_node(arguments: AddArguments) -> Result<()> {
         is_gateway: arguments.gateway,
     };
     edit_draft(&arguments.draft, |nodes| {
+        if let Some(name) = &node.name {
+            let others = nodes.iter().filter(|it| it.identity != node.identity);
+            if let Some(other) = others.map(RosterNode::get_label).find(|it| is_selected(name, it))
+            {
+                bail!("--name {name:?} also selects {other}: choose another name");
+            }
+        }
         match (nodes.iter_mut().find(|it| it.identity == node.identity), arguments.replace) {
             (Some(entry), true) => *entry = node,
             (None, false) => nodes.push(node),

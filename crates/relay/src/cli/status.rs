@@ -45,10 +45,11 @@ fn format_status(status: &Status) -> String {
         ("active roster", format_optional(status.active_roster_version)),
     ]);
     if status.history.archive {
-        rows.push((
-            "archive",
-            format!("{} witnesses missing", status.history.missing_witness_count),
-        ));
+        let description = match status.history.missing_witness_count {
+            Some(count) => format!("{} missing", format_witness_count(count as u64)),
+            None => "catching up, so the number of missing witnesses is unknown".to_owned(),
+        };
+        rows.push(("archive", description));
     }
     rows.extend(status.warnings.iter().map(|warning| ("warning", warning.clone())));
     format_table(&[], rows.into_iter().map(|(name, value)| [name.to_owned(), value]))

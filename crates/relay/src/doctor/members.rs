@@ -11,7 +11,7 @@ use witness_protocol::{Message, PeerLabel};
 use witness_transport::{Endpoint, HandshakeError, Session};
 
 use super::Outcome::*;
-use super::{Check, Finding, LocalRelay};
+use super::{Check, Finding, LocalRelay, Outcome};
 use crate::query::{QueryError, open_query};
 
 const CONCURRENT_QUERIES_MAX: usize = 128;
@@ -86,6 +86,25 @@ pub(super) fn format_members(count: usize) -> String {
     format!("{count} member{}", if count == 1 { "" } else { "s" })
 }
 
+fn evaluate_unusable_share(unusable_count: usize, member_count: usize) -> Outcome {
+    match unusable_count as f64 / member_count.max(1) as f64 {
+        ..=UNREACHABLE_SHARE_MAX => Passed,
+        ..=0.5 => Warning,
+        _ => Failed,
+    }
+}
+
+/// A banned member is as useless as an unreachable one.
+pub(super) fn check_bans(banned_count: usize, member_count: usize) -> Option<Finding> {
+    let message = format!(
+        "{banned_count} of {} are banned: run `witness-relay peers unban`, or remove them from the \
+         roster or network.peers",
+        format_members(member_count)
+    );
+    let outcome = evaluate_unusable_share(banned_count, member_count);
+    (outcome != Passed).then(|| Check::Members.report(outcome, message))
+}
+
 /// Returns the member's answer, and the session, on which padding may follow.
 pub(super) async fn send_probe(
     endpoint: &Endpoint,
@@ -148,7 +167,10 @@ impl Survey {
     pub(super) fn explain_missing_answers(&self) -> String {
         match self.errors.first_key_value() {
             Some((error, addresses)) => format!("no member answers; {}: {error}", addresses[0]),
-            None => "no member is known: set network.roster_file or network.peers".to_owned(),
+            None => {
+                "no member is known, or all are banned: set network.roster_file or network.peers"
+                    .to_owned()
+            }
         }
     }
 
@@ -165,16 +187,14 @@ impl Survey {
         if let Some((error, addresses)) = errors.max_by_key(|(_, addresses)| addresses.len()) {
             message += &format!(" ({}: {error})", addresses[0]);
         }
-        let outcome = match unreachable_count as f64 / total_count as f64 {
-            _ if total_count == 0 => {
-                return Check::Members.report(Skipped, self.explain_missing_answers());
-            }
-            ..=UNREACHABLE_SHARE_MAX => return Check::Members.report(Passed, message),
-            ..=0.5 => Warning,
-            _ => Failed,
-        };
+        if total_count == 0 {
+            return Check::Members.report(Skipped, self.explain_missing_answers());
+        }
         let fix = "check that they run, and this host's outbound firewall, routes and DNS";
-        Check::Members.report(outcome, format!("{message}: {fix}"))
+        match evaluate_unusable_share(unreachable_count, total_count) {
+            Passed => Check::Members.report(Passed, message),
+            outcome => Check::Members.report(outcome, format!("{message}: {fix}")),
+        }
     }
 
     /// Uses the median, which no faulty fifth can move. `answers` must not be empty.

@@ -86,6 +86,9 @@ impl<'a> Doctor<'a> {
         if findings.iter().all(|finding| finding.check != Check::Configuration) {
             findings.push(Check::Configuration.report(Passed, "the relay can start"));
         }
+        let members = self.list_members();
+        let banned_count = members.iter().filter(|it| self.bans.contains(&it.identity)).count();
+        findings.extend(members::check_bans(banned_count, members.len()));
         Ok(findings)
     }
 
@@ -112,7 +115,9 @@ impl<'a> Doctor<'a> {
     async fn check_network(&self, relay: &mut LocalRelay) -> Vec<Finding> {
         use Check::{Address, Clock, Downlink, Identity, LargePackets, Uplink};
         let (endpoint, network) = (&self.endpoint, &self.config.network);
-        let survey = Survey::ask_members(endpoint, &self.list_members()).await;
+        let mut members = self.list_members();
+        members.retain(|member| !self.bans.contains(&member.identity));
+        let survey = Survey::ask_members(endpoint, &members).await;
         let mut findings = vec![survey.check_reachability()];
         if survey.answers.is_empty() {
             let checks = [Identity, Clock, Address, LargePackets, Downlink, Uplink];
@@ -146,7 +151,8 @@ impl<'a> Doctor<'a> {
         }
     }
 
-    /// Lists the nodes that the relay may dial. A private node must not reveal its address to others.
+    /// Lists the nodes that the relay dials unless it has banned them. A private node must not reveal its
+    /// address to others.
     fn list_members(&self) -> Vec<Member> {
         let (network, identity) = (&self.config.network, self.files.identity_key.get_public_key());
         let roster = self.latest_roster.as_deref().filter(|roster| {
@@ -164,7 +170,6 @@ impl<'a> Doctor<'a> {
         }
         addresses.extend(network.peers.iter().map(|it| (it.identity, it.address.as_str())));
         addresses.retain(|it, _| *it != identity && !network.private_peers.contains(it));
-        addresses.retain(|it, _| !self.bans.contains(it));
         let build_member = |(identity, address): (PublicKey, &str)| {
             let entry = self.latest_roster.as_ref().and_then(|it| it.find_node(&identity));
             Member { identity, name: entry.and_then(|it| it.name.clone()), address: address.into() }

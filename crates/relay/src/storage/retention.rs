@@ -3,7 +3,8 @@
 use anyhow::Result;
 use indicatif::HumanBytes;
 use witness_body_store::{
-    DEFAULT_DISK_CACHE_MIB, get_disk_len, is_archive_directory, measure_bodies,
+    DEFAULT_DISK_CACHE_MIB, compute_reserved_bytes, get_disk_len, is_archive_directory,
+    measure_bodies,
 };
 use witness_commitment::PublicKey;
 use witness_protocol::limits::DEFAULT_MAX_WITNESS_BYTES;
@@ -33,15 +34,24 @@ impl Config {
             || roster.and_then(|it| it.find_node(identity)).is_some_and(|node| node.is_archive);
         let (body_count, used_bytes) = measure_bodies(&directory)?;
         let space = directory.ancestors().find_map(|path| rustix::fs::statvfs(path).ok());
-        let disk_bytes = used_bytes + space.map_or(0, |it| it.f_bavail.saturating_mul(it.f_frsize));
+        // The relay leaves the reserve to its records.
+        let disk_bytes = space.map_or(used_bytes, |it| {
+            let reserved_bytes = compute_reserved_bytes(it.f_blocks.saturating_mul(it.f_frsize));
+            (used_bytes + it.f_bavail.saturating_mul(it.f_frsize)).saturating_sub(reserved_bytes)
+        });
         let cap_bytes = self.storage.disk_cache_mib.map(|mib| u64::from(mib) << 20);
+        let (limit_name, limit_bytes) = match cap_bytes.filter(|bytes| *bytes < disk_bytes) {
+            Some(cap_bytes) => ("storage.disk_cache_mib", cap_bytes),
+            None => ("the disk", disk_bytes),
+        };
         let period = roster.and_then(|it| find_holder_period(it, identity)).unwrap_or(1);
         let (block_count, period, retention) = match self.storage.retention_blocks {
-            _ if is_archive => (
-                ARCHIVE_BLOCK_COUNT,
-                1,
-                "every witness, because this node is an archive".to_owned(),
-            ),
+            _ if is_archive => {
+                let retention = format!(
+                    "every witness until {limit_name} is full, because this node is an archive"
+                );
+                (ARCHIVE_BLOCK_COUNT, 1, retention)
+            }
             Some(count) => {
                 let retention =
                     format!("{count} final blocks, of which this node stores 1 in {period}");
@@ -73,18 +83,25 @@ impl Config {
                 &format!("; {} at the size of the stored ones", HumanBytes(expected_bytes));
         }
         disk_space += &format!("; the disk has {}", HumanBytes(disk_bytes));
-        let (limit_name, limit_bytes) = match cap_bytes.filter(|bytes| *bytes < disk_bytes) {
-            Some(cap_bytes) => ("storage.disk_cache_mib", cap_bytes),
-            None => ("the disk", disk_bytes),
+        let next_bytes = used_bytes + used_bytes.checked_div(body_count).unwrap_or(1);
+        let warning = match is_archive {
+            true => (next_bytes > limit_bytes).then(|| {
+                format!(
+                    "the archive has {}, and {limit_name} allows {}, so it stores no further witness: \
+                     add space",
+                    HumanBytes(used_bytes),
+                    HumanBytes(limit_bytes)
+                )
+            }),
+            false => expected_bytes.filter(|bytes| *bytes > limit_bytes).map(|bytes| {
+                format!(
+                    "storage.retention_blocks needs about {}, and {limit_name} allows {}, so the oldest \
+                     witnesses are evicted earlier: add space, or lower storage.retention_blocks",
+                    HumanBytes(bytes),
+                    HumanBytes(limit_bytes)
+                )
+            }),
         };
-        let warning = expected_bytes.filter(|bytes| *bytes > limit_bytes && !is_archive).map(|bytes| {
-            format!(
-                "storage.retention_blocks needs about {}, and {limit_name} allows {}, so the oldest \
-                 witnesses are evicted earlier: add space, or lower storage.retention_blocks",
-                HumanBytes(bytes),
-                HumanBytes(limit_bytes)
-            )
-        });
         Ok(RetentionReport { retention, disk_space, warning })
     }
 }

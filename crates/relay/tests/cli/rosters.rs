@@ -92,6 +92,8 @@ fn refused_edit_changes_no_file() {
         (format!("add {DRAFT} {new_entry} --replace"), "no entry"),
         (format!("add {DRAFT} {}", new_entry.replace("n4.", "n1.")), "the same address"),
         (format!("add {DRAFT} {new_entry} --name a\u{1b}b"), "no control character"),
+        (format!("add {DRAFT} {new_entry} --name n1"), "--name \"n1\" also selects n1 (0101"),
+        (format!("add {DRAFT} {new_entry} --name 02020202"), "also selects n2 (0202"),
         (format!("add {DRAFT} {new_entry} --gateway"), "has a gateway"),
         ("remove current.toml --previous current.toml n1".into(), "has version 4: expected 5"),
         ("remove next.toml --previous signed.toml n1".into(), "has version 5: expected 6"),

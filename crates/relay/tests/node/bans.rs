@@ -200,3 +200,18 @@ async fn removed_node_is_refused_from_finality_until_a_rollback() {
         .await;
     network.assert_no_blame().await;
 }
+
+#[tokio::test]
+async fn doctor_and_config_check_report_bans_of_over_a_fifth_of_the_members() {
+    let (mut network, _) = create_network(6, None);
+    network[0].start().await;
+    for (name, expected) in [("node1", None), ("node2", Some("warning")), ("node3", Some("failed"))]
+    {
+        network[0].client.ban_peer(name).await.unwrap();
+        let (_, output) = run_command(&network[0], "config check");
+        assert_eq!(output.contains("peers unban"), expected.is_some(), "{output}");
+        let (_, output) = run_command(&network[0], "doctor --witness-mib 1");
+        let line = output.lines().find(|line| line.contains("of 5 members are banned"));
+        assert_eq!(line.and_then(|it| it.split_whitespace().nth(1)), expected, "{output}");
+    }
+}

@@ -132,18 +132,19 @@ async fn range_delivers_only_the_one_block_that_a_header_names() {
         let mut range = node.client.sync_witnesses(1..=1, headers, Duration::from_millis(100));
         range.read_witness().await.map(|witness| witness.unwrap().bytes)
     };
-    assert_eq!(read_first(vec![]).await.unwrap_err().state(), Some(WitnessState::AwaitingHeader));
-    node.post_header(&sibling).await;
-    assert!(read_first(vec![]).await.unwrap() == sibling.witness);
+    assert!(read_first(vec![sibling.get_header().into()]).await.unwrap() == sibling.witness);
     assert!(read_first(list_headers(&blocks)).await.unwrap() == blocks[0].witness);
-    assert_eq!(read_first(vec![]).await.unwrap_err().code(), Some("ambiguous_block"));
     let other_root = PostedHeader::new(sibling.get_header(), Some(blocks[0].hash));
     assert_eq!(read_first(vec![other_root]).await.unwrap_err().code(), Some("witness_conflict"));
 
     let header = blocks[0].get_header();
-    for (first_height, last_height, headers) in
-        [(2, 1, vec![]), (0, 65_536, vec![]), (2, 3, vec![header]), (1, 1, vec![header; 2])]
-    {
+    for (first_height, last_height, headers) in [
+        (2, 1, vec![]),
+        (0, 65_536, vec![]),
+        (2, 3, vec![header]),
+        (1, 1, vec![header; 2]),
+        (1, 2, vec![header]),
+    ] {
         let body =
             json!({"first_height": first_height, "last_height": last_height, "headers": headers});
         assert_eq!(
@@ -152,7 +153,7 @@ async fn range_delivers_only_the_one_block_that_a_header_names() {
             "{body}"
         );
     }
-    let body = r#"{"first_height": 1, "last_height": 1}"#;
+    let body = json!({"first_height": 1, "last_height": 1, "headers": [header]}).to_string();
     assert_eq!(
         node.send_request("POST /v1/sync?epoch=1", body).await.json["code"],
         "unknown_epoch"
@@ -160,14 +161,26 @@ async fn range_delivers_only_the_one_block_that_a_header_names() {
 }
 
 #[tokio::test]
-async fn header_from_before_a_rollback_selects_no_block_of_a_range() {
-    let (mut network, blocks) = (Network::start_line(1).await, generate_blocks(2));
-    publish_blocks(&network[0], &blocks).await;
-    network[0].post_header(&blocks[0]).await;
-    network[0].roll_back(2).await;
-    let mut range = network[0].client.sync_witnesses(1..=1, vec![], TIMEOUT);
-    assert_eq!(range.read_witness().await.err().unwrap().code(), Some("ambiguous_block"));
-    assert_reads(&mut open_range(&network[0], &blocks, TIMEOUT), &blocks).await;
+async fn posted_header_selects_no_block_of_a_range_because_a_reorg_may_have_replaced_it() {
+    let (network, blocks) = (Network::start_line(1).await, generate_blocks(2));
+    let node = &network[0];
+    publish_blocks(node, &blocks).await;
+    node.post_header(&blocks[1]).await;
+    let mut range = node.client.sync_witnesses(1..=2, list_headers(&blocks[..1]), TIMEOUT);
+    let error = range.read_witness().await.err().expect("headers lacks height 2");
+    assert_eq!(error.code(), Some("invalid_request"));
+    assert!(error.to_string().contains("headers has no item at height 2"), "{error}");
+
+    let text = json!(list_headers(&blocks[..1])).to_string();
+    fs::write(node.directory.join("headers.json"), text).unwrap();
+    for (arguments, expected) in [
+        ("sync 2 2 -o backup", "--headers <FILE>"),
+        ("sync 1 2 -o backup --headers headers.json", "headers.json has no header at height 2"),
+    ] {
+        let (exit_code, output) = run_command(node, arguments);
+        assert!(exit_code != 0 && output.contains(expected), "{output}");
+    }
+    assert!(!node.directory.join("backup").exists());
 }
 
 #[tokio::test]
@@ -330,19 +343,59 @@ async fn sync_command_skips_only_intact_witnesses_of_the_given_headers() {
 }
 
 #[tokio::test]
-async fn sync_command_without_headers_reads_the_new_branch_after_a_rollback() {
+async fn sync_command_reads_the_new_branch_after_a_rollback() {
     let (mut network, blocks) = (Network::start_line(1).await, generate_blocks(2));
     let sibling = Block { hash: blocks[1].hash, ..blocks[0].with_other_witness() };
     publish_blocks(&network[0], &[blocks[0].clone(), sibling.clone()]).await;
-    network[0].post_header(&blocks[0]).await;
-    assert_eq!(run_command(&network[0], "sync 1 1 -o backup").0, 0);
-    network[0].roll_back(0).await;
-    network[0].post_header(&sibling).await;
-    let (exit_code, output) = run_command(&network[0], "sync 1 1 -o backup");
-    assert!(exit_code == 0 && output.starts_with("Read 1 witnesses"), "{output}");
+    for block in [&blocks[0], &sibling] {
+        let text = json!([block.get_header()]).to_string();
+        fs::write(network[0].directory.join("headers.json"), text).unwrap();
+        let (exit_code, output) =
+            run_command(&network[0], "sync 1 1 -o backup --headers headers.json");
+        assert!(exit_code == 0 && output.starts_with("Read 1 witness,"), "{output}");
+        network[0].roll_back(0).await;
+    }
     for block in [&blocks[0], &sibling] {
         let path = network[0].directory.join(format!("backup/1-{}.witness", block.hash));
         assert!(fs::read(path).unwrap() == block.witness);
+    }
+}
+
+#[tokio::test]
+async fn concurrent_sync_commands_share_a_directory() {
+    let (network, blocks) = (Network::start_line(1).await, generate_blocks(100));
+    let node = &network[0];
+    publish_blocks(node, &blocks).await;
+    fs::write(node.directory.join("headers.json"), json!(list_headers(&blocks)).to_string())
+        .unwrap();
+    std::thread::scope(|scope| {
+        for _ in 0..4 {
+            scope.spawn(|| {
+                let (exit_code, output) =
+                    run_command(node, "sync 1 100 -o backup --headers headers.json");
+                assert_eq!(exit_code, 0, "{output}");
+            });
+        }
+    });
+    let (_, output) = run_command(node, "sync 1 100 -o backup --headers headers.json");
+    assert!(output.contains("had 100"), "{output}");
+    assert_eq!(list_files(&node.directory.join("backup")).len(), 200);
+}
+
+#[tokio::test]
+async fn config_check_warns_of_an_archive_without_space_for_its_next_witness() {
+    let (mut network, blocks) = (Network::start_line(1).await, generate_blocks(1));
+    publish_blocks(&network[0], &blocks).await;
+    let node = &mut network[0];
+    node.stop().await;
+    fs::write(node.get_data_directory().join("bodies/archive"), "").unwrap();
+    for (cap_mib, is_full) in [(1, true), (2, true), (3, false)] {
+        node.config.storage.disk_cache_mib = Some(cap_mib);
+        let text = toml::to_string(&node.config).unwrap();
+        fs::write(node.directory.join("relay.toml"), text).unwrap();
+        let (_, output) = run_command(node, "config check");
+        assert!(output.contains("until storage.disk_cache_mib is full"), "{output}");
+        assert_eq!(output.contains("stores no further witness"), is_full, "{output}");
     }
 }
 

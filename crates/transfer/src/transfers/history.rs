@@ -111,6 +111,12 @@ impl<S: ChunkScheme> Transfers<S> {
         self.table.find_transfer(id).is_some_and(|transfer| transfer.lifecycle.has_been_live())
     }
 
+    /// Iterates over the blocks whose transfers are or have been live.
+    pub fn list_live_blocks(&self) -> impl Iterator<Item = BlockId> {
+        let transfers = self.table.list_transfers().iter();
+        transfers.filter(|it| it.lifecycle.has_been_live()).map(|it| it.get_commitment().into())
+    }
+
     /// Iterates over the bodies at `heights` that are on disk, in ascending order.
     pub fn list_stored_at(
         &self,
