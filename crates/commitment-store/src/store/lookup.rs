@@ -106,6 +106,10 @@ impl CommitmentStore {
         self.send_lookup_reply(peer, key, self.list_removed_announcements(key));
         self.forward_lookups(now);
         self.advance_lookup(now, key);
+        // Each node that forwards a request lowers its hop limit.
+        if request.hop_limit >= limits::LOOKUP_HOP_LIMIT {
+            self.client.list_repairs_mut().for_each(|repair| repair.record_own_lookup(key, peer));
+        }
         FrameClass::Control
     }
 

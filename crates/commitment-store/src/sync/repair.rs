@@ -37,6 +37,8 @@ struct LookupGroup {
     requester: Option<PeerKey>,
     /// A peer has supplied a commitment, so the block is not invented. A requester also forwards floods of others.
     has_side: bool,
+    /// The requester needs the block itself.
+    is_own: bool,
 }
 
 #[derive(Debug, Default)]
@@ -65,7 +67,15 @@ impl Repair {
 
     /// Queues a request for the block of `key`, to a peer that lacks the extension `lookup`.
     pub fn queue_lookup(&mut self, key: CommitmentKey, requester: Option<PeerKey>) {
-        self.lookups.push_back((key, LookupGroup { requester, has_side: false }));
+        self.lookups.push_back((key, LookupGroup { requester, has_side: false, is_own: false }));
+    }
+
+    /// Adds a queued `key` to the group of the blocks that `requester` needs itself.
+    pub fn record_own_lookup(&mut self, key: CommitmentKey, requester: PeerKey) {
+        let group = LookupGroup { requester: Some(requester), has_side: false, is_own: true };
+        if self.has_lookup(&key) && !self.lookups.contains(&(key, group)) {
+            self.lookups.push_back((key, group));
+        }
     }
 
     pub fn has_lookup(&self, key: &CommitmentKey) -> bool {
@@ -74,7 +84,9 @@ impl Repair {
 
     /// Sets [`LookupGroup::has_side`] for `key`.
     pub fn record_lookup_side(&mut self, key: &CommitmentKey) {
-        self.lookups.iter_mut().for_each(|(queued, group)| group.has_side |= queued == key);
+        self.lookups
+            .iter_mut()
+            .for_each(|(queued, group)| group.has_side |= queued == key && !group.is_own);
     }
 
     pub fn retain_lookups(&mut self, is_open: impl Fn(&CommitmentKey) -> bool) {
@@ -84,6 +96,7 @@ impl Repair {
     /// Takes the next lookup, and moves the others of its group to the end of the queue.
     pub(super) fn pop_lookup(&mut self, now: Timestamp) -> Option<CommitmentKey> {
         let (key, group) = self.lookups.pop_front_if(|_| now >= self.lookup_at)?;
+        self.lookups.retain(|(queued, _)| *queued != key);
         self.lookups.make_contiguous().sort_by_key(|(_, other)| *other == group);
         self.lookup_at = now + LOOKUP_INTERVAL_US;
         Some(key)

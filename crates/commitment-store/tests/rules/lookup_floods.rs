@@ -9,6 +9,14 @@ const READER: usize = 5;
 const BLOCK_COUNT: u64 = 600;
 
 fn send_lookup(network: &mut Network, sender: usize, announcement: VerifiedAnnouncement) {
+    send_lookup_to(network, (sender, 3), announcement);
+}
+
+fn send_lookup_to(
+    network: &mut Network,
+    (sender, target): (usize, usize),
+    announcement: VerifiedAnnouncement,
+) {
     let header = CommitmentKey::from(&announcement.commitment).into();
     let request = LookupRequest {
         header,
@@ -18,7 +26,7 @@ fn send_lookup(network: &mut Network, sender: usize, announcement: VerifiedAnnou
         pinned_len: None,
     };
     let frame = Frame::Store(StoreMessage::LookupRequest(Box::new(request)));
-    network.inject_frame(sender, 3, frame).unwrap();
+    network.inject_frame(sender, target, frame).unwrap();
 }
 
 /// Only node 0 has kept the commitments. `FLOODER` asks node 3 for 50 blocks of `sign_flood_block` a second.
@@ -52,10 +60,10 @@ fn lookups_of_real_blocks_do_not_displace_others() {
 }
 
 /// Node 3 has no commitments, and must ask the slow node 1, which lacks the extension, before each recall.
-fn assert_recall_beside_slow_peer(flood_sender: usize, holder: usize) {
+fn assert_recall_beside_slow_peer(flood_sender: usize) {
     let mut network = Network::configure(6, &[(0, 3), (1, 3), (3, FLOODER), (3, READER)]);
     let block = sign_block(500);
-    network.hosts[holder].disk.commitments.insert((&block.commitment).into(), *block);
+    network.hosts[0].disk.commitments.insert((&block.commitment).into(), *block);
     network.hosts[3].disk.finalized_height = Some(1000);
     let mut network = network.start();
     [0, FLOODER, READER].into_iter().for_each(|peer| network.enable_link_lookups(3, peer));
@@ -73,18 +81,51 @@ fn assert_recall_beside_slow_peer(flood_sender: usize, holder: usize) {
 
 #[test]
 fn lookups_that_wait_for_a_slow_peer_do_not_delay_those_of_another_requester() {
-    assert_recall_beside_slow_peer(FLOODER, 0);
+    assert_recall_beside_slow_peer(FLOODER);
 }
 
 #[test]
 fn invented_blocks_that_a_requester_forwards_do_not_delay_its_own_lookup() {
-    assert_recall_beside_slow_peer(READER, 0);
+    assert_recall_beside_slow_peer(READER);
+}
+
+/// `FLOODER` sends `READER` 25 lookups a second, which that forwards to node 3. Node 0 has the
+/// commitments, and the slow node 1, which lacks the extension, must be asked before each recall.
+/// `read_link` has the sender and the target of the read's lookup.
+fn assert_recall_beside_forwarded_flood(read_link: (usize, usize)) {
+    let links = [(1, 3), (0, 3), (3, READER), (READER, FLOODER), (READER, 2)];
+    let mut network = Network::configure(6, &links);
+    let block = sign_block(500);
+    let real_blocks =
+        (1..=50).chain([500]).map(sign_block).map(|it| ((&it.commitment).into(), *it));
+    network.hosts[0].disk.commitments.extend(real_blocks);
+    network.hosts[2..].iter_mut().for_each(|host| host.disk.finalized_height = Some(1000));
+    let mut network = network.start();
+    links[1..].iter().for_each(|&(node, peer)| network.enable_link_lookups(node, peer));
+    network.hosts[1].delay_ms = 200;
+    for index in 0..200 {
+        // The flood has queued the reader's block too.
+        let height = if index % 50 == 49 { 500 } else { index % 50 + 1 };
+        send_lookup_to(&mut network, (FLOODER, READER), sign_block(height));
+        if index >= 125 && index % 25 == 0 {
+            send_lookup_to(&mut network, read_link, block);
+        }
+        network.advance_time(40);
+    }
+    let is_recalled = network.get_store(3).contains_id(&block.commitment.compute_id());
+    assert!(is_recalled, "the reader's lookup waits after 3 s");
 }
 
 #[test]
+fn forwarded_flood_of_real_blocks_does_not_delay_the_forwarder() {
+    assert_recall_beside_forwarded_flood((READER, 3));
+}
+
+/// An expected failure: node 3 cannot tell whose lookups its peer forwards.
+#[test]
 #[should_panic(expected = "the reader's lookup waits after 3 s")]
-fn forwarded_flood_does_not_delay_a_block_that_only_the_slow_peer_has() {
-    assert_recall_beside_slow_peer(READER, 1);
+fn forwarded_flood_of_real_blocks_does_not_delay_a_reader_behind_the_forwarder() {
+    assert_recall_beside_forwarded_flood((2, READER));
 }
 
 #[test]
