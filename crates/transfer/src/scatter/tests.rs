@@ -24,6 +24,8 @@ enum Behavior {
     DroppingFrom(u32),
     /// Claims every chunk, and forwards none.
     Lying,
+    /// Claims each chunk once it could have spread, and forwards none.
+    Colluding,
 }
 
 struct Origin {
@@ -97,7 +99,7 @@ impl Origin {
             let is_forwarded = match self.keys[peer] {
                 Behavior::Honest => true,
                 Behavior::DroppingFrom(first_index) => index < first_index,
-                Behavior::Paused | Behavior::Lying => false,
+                Behavior::Paused | Behavior::Lying | Behavior::Colluding => false,
             };
             is_forwarded && sent_at + SPREAD_US <= self.now
         };
@@ -111,6 +113,10 @@ impl Origin {
             let chunks = match self.keys[peer] {
                 Behavior::Paused => continue,
                 Behavior::Lying => ChunkSummary::build_full(CHUNK_COUNT),
+                Behavior::Colluding => {
+                    let due = self.sends.iter().filter(|it| it.0 + SPREAD_US <= self.now);
+                    ChunkSet::from_iter(own.chain(due.map(|it| it.2))).summarize()
+                }
                 _ => ChunkSet::from_iter(own.chain(spread_indexes.iter().copied())).summarize(),
             };
             self.receive_report(peer);
@@ -225,6 +231,17 @@ fn new_connections_take_over_if_every_connected_peer_fails() {
         assert!(duration_ms < 750, "the witness took {duration_ms} ms");
         assert_eq!(origin.dial_count, 1);
     }
+}
+
+/// An expected failure: the origin hears only its recipients, whose offers equal those of honest ones.
+#[test]
+#[should_panic(expected = "the origin dials no further node")]
+fn new_connections_take_over_if_every_recipient_reports_a_false_spread() {
+    let mut origin = Origin::new(2 * RECIPIENT_COUNT_MAX);
+    origin.keys.values_mut().for_each(|it| *it = Behavior::Colluding);
+    let duration_ms = origin.finish_witness();
+    assert!(origin.dial_count > 0, "the origin dials no further node");
+    assert!(duration_ms < 750, "the witness took {duration_ms} ms");
 }
 
 /// The few lost chunks are repeated so often that many recipients acknowledge each.
