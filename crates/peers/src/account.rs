@@ -26,6 +26,9 @@ const PROVISIONAL_REFUND_DIVISOR: u64 = 64;
 /// A sent chunk pays for forecasts of one part in this many of its length. A client's reports on 60 MiB
 /// take about 20 KB.
 const FORECAST_REFUND_DIVISOR: u64 = 2048;
+/// The share of the wasted budget that pays for forecasts of withheld witnesses before their own budget
+/// does. Honest peers send them too, and a faulty producer must not suspend every link for the next turn.
+const WITHHELD_FORECAST_PERCENT: u64 = 40;
 /// The part of the control burst that forecasts leave to other frames.
 const CONTROL_RESERVED_BYTES: u64 = CONTROL_BURST_BYTES * 3 / 4;
 /// A peer floods if it sends useless bytes while this share of their budget is used.
@@ -139,7 +142,7 @@ impl Account {
     }
 
     /// Returns true if `len` bytes of forecasts exhaust their budget, or the wasted one.
-    pub fn charge_forecasts(&mut self, now: Timestamp, len: u64) -> bool {
+    pub fn charge_forecasts(&mut self, now: Timestamp, len: u64, is_withheld: bool) -> bool {
         let earned_len = len.min(self.earned_forecast_bytes);
         self.earned_forecast_bytes -= earned_len;
         let spare_len = self.control.get_balance(now).saturating_sub(CONTROL_RESERVED_BYTES);
@@ -150,7 +153,9 @@ impl Account {
             return false;
         }
         self.counters.wasted_bytes_received += excess_len;
-        self.forecasts.charge(now, excess_len);
+        if !is_withheld || self.wasted.get_used_percent(now) >= WITHHELD_FORECAST_PERCENT {
+            self.forecasts.charge(now, excess_len);
+        }
         self.wasted.charge(now, excess_len);
         let is_exhausted = self.forecasts.get_debt_end().max(self.wasted.get_debt_end()) > now;
         if is_exhausted {

@@ -129,3 +129,13 @@ pub struct PeerSummary {
     /// The remaining time of a ban for offenses, or 0.
     pub temporary_ban_us: u64,
 }
+
+/// The forecasts that one identity has sent for one witness.
+#[derive(Clone, Copy, Debug)]
+pub struct ForecastCharge {
+    pub sender: PublicKey,
+    /// Their length on the wire.
+    pub len: u64,
+    /// The witness has not arrived, so no chunk could pay for them.
+    pub is_withheld: bool,
+}

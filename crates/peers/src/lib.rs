@@ -28,7 +28,8 @@ mod rosters;
 mod stored_addresses;
 
 pub use interface::{
-    BanError, CloseReason, Output, PeerAddress, PeerCounters, PeerSummary, PeersConfig,
+    BanError, CloseReason, ForecastCharge, Output, PeerAddress, PeerCounters, PeerSummary,
+    PeersConfig,
 };
 pub use limits::{
     ADDRESS_LEN_MAX, BANS_MAX, CONTROL_BURST_BYTES, CONTROL_BYTES_PER_S, DEADLINE_MS_RANGE,

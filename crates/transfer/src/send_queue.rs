@@ -22,6 +22,8 @@ const LONG_TURN_DIVISOR: u32 = 8;
 const PRIVATE_BACKLOG_COUNT: usize = 12;
 /// Each earlier push to a peer counts as this much of its round trip, when a delegate is chosen.
 const DELEGATE_PUSH_US: u64 = 2000;
+/// This multiple of `queue_us` ends before the usual timeout of a request at its sender.
+const SPARE_TIMEOUT_QUEUES: u64 = 2;
 
 #[derive(Debug, Default)]
 struct Client {
@@ -30,6 +32,8 @@ struct Client {
     /// Every chunk that the peer has requested or was sent. None is sent twice.
     assigned: ChunkSet,
     push_count: u32,
+    /// Since when a peer in bad standing has had open requests and no reply.
+    waiting_since: Option<Timestamp>,
     /// The peer's latest request was not for a live witness.
     is_background: bool,
     /// The peer has started over, so it may be asking for the same chunks again and again.
@@ -230,6 +234,7 @@ impl SendQueue {
         client.is_background = !is_live;
         client.requests.push_back(index);
         if client.requests.len() == 1 {
+            client.waiting_since = None;
             self.add_turn(peer, link.get_policy().service_class == ServiceClass::Preferred);
         }
         true
@@ -263,6 +268,29 @@ impl SendQueue {
         client.requests.retain(|index| open.contains(*index));
         self.end_idle_turn(peer);
         removed
+    }
+
+    /// Removes and returns the requests of roster neighbors in bad standing that have had no reply for
+    /// `SPARE_TIMEOUT_QUEUES`. They wait for an idle uplink, so a second peer would be asked too.
+    pub fn expire_requests(
+        &mut self,
+        now: Timestamp,
+        links: &Links,
+        timing: &Timing,
+    ) -> Vec<(PeerKey, Vec<u32>)> {
+        let is_served_last = |peer: &PeerKey| {
+            !links[*peer].is_in_good_standing() && links[*peer].is_roster_neighbor()
+        };
+        let mut expired = Vec::new();
+        for peer in Vec::from_iter(self.turns.iter().copied().filter(is_served_last)) {
+            let client = &mut self.clients[peer];
+            let waiting_since = *client.waiting_since.get_or_insert(now);
+            if now > waiting_since + SPARE_TIMEOUT_QUEUES * timing.queue_us {
+                let indexes = Vec::from_iter(client.requests.iter().copied());
+                expired.push((peer, self.remove_requests(peer, &indexes)));
+            }
+        }
+        expired
     }
 
     /// Iterates over the clients whose requests can delay those of others.
@@ -449,6 +477,7 @@ impl SendQueue {
         }
         let (peer, position, chunk) = reply;
         self.first_copies.remove(self.clients[peer].requests.remove(position)?);
+        self.clients[peer].waiting_since = None;
         let (turn_peer, is_private) = self.remove_turn(turn_position)?;
         if self.keeps_turn(turn_peer, availability, links) {
             self.turns.insert(self.private_turn_count, turn_peer);

@@ -211,6 +211,7 @@ impl<S: ChunkScheme> Table<S> {
                 has_invited_peers: false,
                 queried_peers: None,
                 discarded_senders: BTreeSet::new(),
+                granted_byte_counts: BTreeMap::new(),
             });
             outbox.push_output(Output::BodyChanged(id));
         }

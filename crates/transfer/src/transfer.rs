@@ -1,6 +1,6 @@
 //! The exchange of one witness with all peers: its frames in both directions.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use witness_commitment::{Commitment, CommitmentId, PublicKey, VerifiedAnnouncement};
 use witness_commitment_store::Servable;
@@ -19,6 +19,10 @@ use crate::send_queue::SendQueue;
 const FALLBACK_WAIT_QUEUES: u64 = 4;
 /// A request with more rejected indexes is no routine frame: its answer costs as much as it does.
 const ROUTINE_REJECTION_COUNT_MAX: usize = 64;
+/// The bytes of new offers, requests and rejects that are free for one identity, for each chunk of a
+/// live witness, and in addition for the witness. Honest peers in a mesh use about a fifth.
+const GRANTED_BYTES_PER_CHUNK: u64 = 128;
+const GRANTED_BYTES_PER_WITNESS: u64 = 1024;
 
 /// The parts of one transfer. Each owns its state; the methods below turn that state into frames.
 #[derive(Debug)]
@@ -42,6 +46,8 @@ pub(crate) struct Transfer {
     pub queried_peers: Option<BTreeSet<PeerKey>>,
     /// The peers that have sent a chunk for which there was no memory.
     pub discarded_senders: BTreeSet<PeerKey>,
+    /// The bytes of each identity's new offers, requests and rejects. A reconnect does not lower them.
+    pub granted_byte_counts: BTreeMap<PublicKey, u64>,
 }
 
 pub(crate) fn build_announce<R>(
@@ -400,19 +406,23 @@ impl Transfer {
         let is_new = self.receive_progress(now, peer, &offer.progress, outbox);
         self.scatter = self.scatter.take().or(scatter);
         // A peer that resets its exchange could repeat the same offers without end.
-        if is_new && !self.queue.was_reset(peer) && self.lifecycle.is_live() {
-            self.classify_new_frame(now, &outbox.links[peer])
-        } else {
-            FrameClass::Control
+        match is_new && !self.queue.was_reset(peer) && self.lifecycle.is_live() {
+            true => FrameClass::Useful,
+            false => FrameClass::Control,
         }
     }
 
-    /// Returns the class of an offer or request that is new to this transfer. The transfer knows all
-    /// earlier ones only if it is live, and the connection is older. A peer can replace any other
-    /// transfer, and its own connection.
-    fn classify_new_frame(&self, now: Timestamp, link: &Link) -> FrameClass {
+    /// Returns the class of an offer, request or reject of `wire_len` bytes that is new to this transfer.
+    /// A peer can make the same frame new again, by a cancellation or a reject, so only a grant is free.
+    /// It can also replace a transfer that was never live, and its own connection.
+    pub fn charge_grant(&mut self, now: Timestamp, link: &Link, wire_len: u64) -> FrameClass {
         let is_link_older = now - link.get_open_time() >= self.lifecycle.get_age_us(now);
-        match self.lifecycle.has_been_live() && is_link_older {
+        let granted_bytes_max =
+            GRANTED_BYTES_PER_WITNESS + GRANTED_BYTES_PER_CHUNK * u64::from(self.get_chunk_count());
+        let granted_bytes = self.granted_byte_counts.entry(link.get_identity()).or_default();
+        *granted_bytes += wire_len;
+        match self.lifecycle.has_been_live() && is_link_older && *granted_bytes <= granted_bytes_max
+        {
             true => FrameClass::Useful,
             false => FrameClass::Provisional,
         }
@@ -439,9 +449,24 @@ impl Transfer {
         outbox.reject_requests(now, peer, self.id, &rejected);
         let is_new = !self.queue.is_repeating(peer) && outbox.links[peer].is_in_good_standing();
         if is_new && accepted.len() > rejected.len() {
-            self.classify_new_frame(now, &outbox.links[peer])
+            FrameClass::Useful
         } else {
             classify_rejection(rejected.len())
+        }
+    }
+
+    /// Rejects the requests for a live witness that have waited too long for an idle uplink. The next
+    /// offer lets the peer repeat them.
+    pub fn reject_expired_requests<S: ChunkScheme>(
+        &mut self,
+        now: Timestamp,
+        outbox: &mut Outbox<S>,
+    ) {
+        if self.lifecycle.is_live() && !self.is_single_chunk() {
+            for (peer, indexes) in self.queue.expire_requests(now, &outbox.links, &outbox.timing) {
+                outbox.reject_requests(now, peer, self.id, &indexes);
+                self.availability.schedule_offer(peer);
+            }
         }
     }
 

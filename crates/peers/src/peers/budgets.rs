@@ -24,12 +24,11 @@ impl Peers {
         }
     }
 
-    /// Charges the `len` bytes of forecasts that `identity` has sent for a witness which is now
-    /// complete. Returns true if that suspends its forecasts.
-    pub fn charge_forecasts(&mut self, now: Timestamp, identity: &PublicKey, len: u64) -> bool {
-        let account =
-            self.accounts.find_key(identity).and_then(|it| self.accounts.get_account_mut(it));
-        account.is_some_and(|account| account.charge_forecasts(now, len))
+    /// Returns true if `charge` suspends the forecasts of its sender.
+    pub fn charge_forecasts(&mut self, now: Timestamp, charge: ForecastCharge) -> bool {
+        let key = self.accounts.find_key(&charge.sender);
+        let account = key.and_then(|it| self.accounts.get_account_mut(it));
+        account.is_some_and(|it| it.charge_forecasts(now, charge.len, charge.is_withheld))
     }
 
     /// Returns true while the link must use offers and requests only. That is no penalty.

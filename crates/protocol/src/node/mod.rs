@@ -423,8 +423,8 @@ impl<S: ChunkScheme> Node<S> {
 
     fn charge_forecasts(&mut self, now: Timestamp) {
         let is_held = |id: &CommitmentId| self.transfers.get_body_state(id) == BodyState::Held;
-        for (identity, len) in self.forecast_ledger.take_due_bytes(now, is_held) {
-            if self.peers.charge_forecasts(now, &identity, len) {
+        for charge in self.forecast_ledger.take_due_charges(now, is_held) {
+            if self.peers.charge_forecasts(now, charge) {
                 self.topology.invalidate_plan(now);
             }
         }

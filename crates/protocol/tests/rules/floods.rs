@@ -3,8 +3,6 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use witness_commitment::CHUNK_LEN;
-
 use crate::harness::*;
 
 const FLOODER: usize = 3;
@@ -15,8 +13,7 @@ fn sum_counter(network: &Network, select: impl Fn(&Counters) -> u64) -> u64 {
 }
 
 /// Returns the milliseconds until all honest nodes hold a block of 20 MiB that is published 5 s after
-/// `disrupt_node`, and the chunk bytes that they send to `FLOODER` in its first 400 ms, other than for
-/// its second requests, up to 5%. No honest node can know that another one was asked for a chunk.
+/// `disrupt_node`, and the chunk bytes that they send to `FLOODER` in its first 400 ms.
 fn measure_delivery(mut network: Network, disrupt_node: impl FnOnce(&mut Network)) -> (u64, u64) {
     network.assert_on_time(&Block::new(PRODUCER, 1, MIB));
     disrupt_node(&mut network);
@@ -26,11 +23,7 @@ fn measure_delivery(mut network: Network, disrupt_node: impl FnOnce(&mut Network
         let peers = nodes.iter().flat_map(|&node| network.get_node(node).list_peers());
         peers.filter(|it| it.identity == get_identity(FLOODER)).map(|it| it.chunk_bytes_sent).sum()
     };
-    let count_requests = |network: &Network| match network.hosts[FLOODER].is_faulty {
-        true => network.get_node(FLOODER).get_counters().chunks_requested,
-        false => 0,
-    };
-    let (sent_bytes, request_count) = (count_sent_bytes(&network), count_requests(&network));
+    let sent_bytes = count_sent_bytes(&network);
     for &node in &nodes {
         network.set_filter(node, move |target, message| {
             if let (FLOODER, Message::Chunk { delivery, .. }) = (target, message) {
@@ -48,9 +41,7 @@ fn measure_delivery(mut network: Network, disrupt_node: impl FnOnce(&mut Network
         network.advance_time(1);
     }
     network.assert_delivered(&block);
-    let requested_bytes = (count_requests(&network) - request_count) * CHUNK_LEN as u64;
-    let repeated_bytes = requested_bytes.saturating_sub(20 * MIB as u64).min(MIB as u64);
-    (elapsed_ms, count_sent_bytes(&network) - sent_bytes - repeated_bytes)
+    (elapsed_ms, count_sent_bytes(&network) - sent_bytes)
 }
 
 /// A flooder gets no pushes, and at most one copy in replies, which take no uplink from honest nodes.

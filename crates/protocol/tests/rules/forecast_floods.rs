@@ -119,17 +119,41 @@ fn withheld_witness_suspends_no_forecasts() {
     assert!(accepts_forecasts(&network));
 }
 
-/// Expected failure: honest peers also send forecasts of such a witness, and can supply no chunk.
-#[test]
-#[should_panic(expected = "no forecast of a withheld witness is charged")]
-fn forecasts_of_withheld_witnesses_count_toward_the_cap() {
-    let mut network = start_with_withholding_producer();
+/// Node 2 sends `round_count` times 94 KiB of forecasts for each of 60 witnesses that arrive every
+/// second, are as large as allowed, and are withheld. Returns the bytes that node 1 has read.
+fn forecast_withheld_witnesses(network: &mut Network, round_count: usize) -> u64 {
+    network.record_messages(1);
     network.hosts[2].is_faulty = true;
     network.set_filter(2, |_, message| matches!(message, Message::Heartbeat(_)));
-    for height in 1..=6 {
-        exceed_forecast_budget(&mut network, &Block::new(PRODUCER, height, 80 * MIB));
+    for height in 1..=60 {
+        let block = Block::new(PRODUCER, height, 1)
+            .sign_edited(PRODUCER, |commitment| commitment.witness_len = 128 * MIB as u64);
+        network.inject_message(PRODUCER, 1, &block.build_announce());
+        network.broadcast_header(&block);
+        network.advance_time(100);
+        (0..round_count).for_each(|_| _ = send_forecasts(network, &block, |index| index));
+        network.advance_time(900 - 30 * round_count as u64);
     }
-    assert!(network.hosts[1].read_byte_counts[&2] > 3 * MIB as u64 / 2);
-    let useless_bytes = network.get_peer(1, 2).useless_bytes_received;
-    assert!(useless_bytes > 0, "no forecast of a withheld witness is charged");
+    network.hosts[1].read_byte_counts[&2]
+}
+
+#[test]
+fn forecasts_of_withheld_witnesses_count_toward_the_cap() {
+    let mut network = start_with_withholding_producer();
+    let read_bytes = forecast_withheld_witnesses(&mut network, 8);
+    assert!((4 * MIB as u64..=16 * MIB as u64).contains(&read_bytes), "read {read_bytes} bytes");
+    assert!(network.get_peer(1, 2).useless_bytes_received > 0, "no forecast is charged as useless");
+}
+
+/// That is about twice what honest peers of a large mesh send at most.
+#[test]
+fn minute_of_withheld_witnesses_with_moderate_forecasts_suspends_none() {
+    let mut network = start_with_withholding_producer();
+    let read_bytes = forecast_withheld_witnesses(&mut network, 1);
+    assert!(read_bytes > 5 * MIB as u64, "read {read_bytes} bytes");
+    network.advance_time(11_000);
+    let is_suspension =
+        |it: &RawMessage| matches!(it, Message::LinkUse(it) if !it.accepts_forecasts);
+    assert!(!network.hosts[1].sent_messages.iter().flatten().any(is_suspension));
+    assert_eq!(network.get_peer(1, 2).useless_bytes_received, 0);
 }

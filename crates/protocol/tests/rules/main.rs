@@ -12,6 +12,7 @@ mod false_claims;
 mod floods;
 mod followers;
 mod forecast_floods;
+mod frame_loops;
 mod harness;
 mod history;
 mod missed_witnesses;

@@ -193,6 +193,7 @@ fn cancellations_are_split_into_frames_within_the_length_limit() {
         has_invited_peers: true,
         queried_peers: None,
         discarded_senders: Default::default(),
+        granted_byte_counts: Default::default(),
     };
     transfer.availability.add_peer(peer);
     transfer.forecasts.get_peer(peer, CHUNK_COUNT);

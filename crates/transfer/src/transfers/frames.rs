@@ -1,8 +1,11 @@
 //! Receives the frames about chunks and the link.
 
+use witness_commitment::CommitmentId;
 use witness_commitment_store::{CommitmentStore, Offense};
 use witness_primitives::{FrameClass, PeerKey, Timestamp};
-use witness_wire::{ChunkScheme, LinkReport, Message, Offer, Reject, Request, get_frame_len};
+use witness_wire::{
+    ChunkScheme, LinkReport, Message, Offer, RECORD_OVERHEAD_LEN, Reject, Request, get_frame_len,
+};
 
 use super::Transfers;
 use crate::outbox::Outbox;
@@ -19,17 +22,17 @@ impl<S: ChunkScheme> Transfers<S> {
         message: Message<S::Raw>,
         store: &CommitmentStore,
     ) -> Result<FrameClass, Box<Offense>> {
-        self.outbox.links.record_receive(
-            now,
-            peer,
-            get_frame_len::<S>(&message),
-            &self.outbox.timing,
-        );
+        let frame_len = get_frame_len::<S>(&message);
+        self.outbox.links.record_receive(now, peer, frame_len, &self.outbox.timing);
         match message {
             Message::Heartbeat(report) => self.receive_report(now, peer, &report),
-            Message::Offer(offer) => return Ok(self.receive_offer(now, peer, &offer, store)),
+            Message::Offer(offer) => {
+                let class = self.receive_offer(now, peer, &offer, store);
+                return Ok(self.charge_grant(now, peer, &offer.progress.id, frame_len, class));
+            }
             Message::Request(request) => {
-                return Ok(self.receive_request(now, peer, &request, store));
+                let class = self.receive_request(now, peer, &request, store);
+                return Ok(self.charge_grant(now, peer, &request.progress.id, frame_len, class));
             }
             Message::Forecast(forecast) => {
                 let class = self.receive_offer(now, peer, &forecast.offer, store);
@@ -38,7 +41,10 @@ impl<S: ChunkScheme> Transfers<S> {
                     it.receive_forecast(now, peer, &forecast, &mut self.outbox)
                 }));
             }
-            Message::Reject(reject) => return Ok(self.receive_reject(now, peer, &reject)),
+            Message::Reject(reject) => {
+                let class = self.receive_reject(now, peer, &reject);
+                return Ok(self.charge_grant(now, peer, &reject.id, frame_len, class));
+            }
             Message::Standby(standby) => {
                 if let Some(transfer) = self.table.find_transfer_mut(&standby.id) {
                     transfer.availability.set_standby(peer, standby.is_standby);
@@ -81,6 +87,23 @@ impl<S: ChunkScheme> Transfers<S> {
             _ => {}
         }
         Ok(FrameClass::Control)
+    }
+
+    /// Returns the final class of an offer, request or reject for `id`, which is `Useful` only within a grant.
+    fn charge_grant(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        id: &CommitmentId,
+        frame_len: usize,
+        class: FrameClass,
+    ) -> FrameClass {
+        if class != FrameClass::Useful {
+            return class;
+        }
+        let (link, wire_len) = (&self.outbox.links[peer], (frame_len + RECORD_OVERHEAD_LEN) as u64);
+        let transfer = self.table.find_transfer_mut(id);
+        transfer.map_or(FrameClass::Provisional, |it| it.charge_grant(now, link, wire_len))
     }
 
     fn receive_report(&mut self, now: Timestamp, peer: PeerKey, report: &LinkReport) {

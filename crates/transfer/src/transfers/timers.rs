@@ -51,6 +51,7 @@ impl<S: ChunkScheme> Transfers<S> {
         let transfers = self.table.list_transfers_mut().0;
         for transfer in transfers.iter_mut() {
             transfer.update_recipients(now, self.uplink.get_recipients_mut(), &mut self.outbox);
+            transfer.reject_expired_requests(now, &mut self.outbox);
         }
         crate::uplink::finish_scatters(now, transfers, &self.outbox);
         transfers.iter_mut().for_each(|transfer| transfer.send_due_offers(now, &mut self.outbox));
