@@ -150,3 +150,36 @@ block took 50 ms, and with 50,000 it took 13.3 s.
 Charging 22 bytes more for each frame made the second block of a request flood take 832 to 917 ms instead of 746 to 764
 (200 nodes, six seeds). It had only moved the end of the first pause into that block. There the simulator reopened the whole
 receive window, which the daemon does only once the socket is empty. With that corrected, the block takes 755.
+
+## A flooder's second requests
+
+`assert_no_delay` requires that a flooder gets at most one copy in replies. When offers ceased to be paced, a forger got 3 chunks more, and later 13, and the test was given an allowance of 16.
+
+The forger downloads like an honest node, and is served only by an idle uplink. Its requests waited 70 to 80 ms at the three busiest neighbors. Near the end it asked others too, just as those uplinks became idle.
+The first guess was that no server can prevent this, because none knows of the other's request. But a server can reject a request that it is not about to answer.
+
+| Requests of a roster neighbor in bad standing are rejected after | Duplicate chunks in 15 rosters of 6 to 20 nodes (rule tests, 20 MiB) | Rosters without any |
+|---|--:|--:|
+| never | 166 | 4 |
+| a quarter of `queue_us` | 66 | 3 |
+| half of it | 39 | 6 |
+| `queue_us` | 16 | 7 |
+| twice that (kept) | 8 | 13 |
+
+An earlier reject makes the requester distrust the server, and then ask two peers at once. The honest nodes' times did not change beyond their variation. The allowance is gone.
+Not tried: serving such a peer only after the node's own download. It would nearly double the time of an honest peer that is in bad standing for a few seconds.
+
+## Useful, granted or charged
+
+Every function that returns `FrameClass::Useful` was checked for its bound.
+
+| Free frames | Bound | Outcome |
+|---|---|---|
+| New chunks and commitments | Verified; the signers' quotas | Useful |
+| New offers, requests and rejects | None: a peer could make them new again | A grant for each witness ([bug 49](bugs/bug-049-traffic-beyond-the-cap.md#repeated-requests-and-rejects-fixed)) |
+| Forecasts of a withheld witness | 0.7% of each | Charged ([bug 48](bugs/bug-048-invalid-and-false-forecasts.md)) |
+| Padding | 14 MiB | Stays a grant: no charge spares an honest peer ([bug 49](bugs/bug-049-traffic-beyond-the-cap.md#padding-open)) |
+| Full pages of catch-up | 524,288 signatures | Stays a grant. A charge would pause an honest holder, which P1 needs |
+
+With 1,000 unfinalized blocks, a peer that reconnected every 60 to 200 ms for a minute, or that never became ready, was asked for its 952 commitments once: its votes outlive the connection.
+So the replay of [bug 259](bugs/bug-259-known-commitments-cut-off-holder.md) costs about 185 bytes for each unfinalized block and start.

@@ -52,7 +52,7 @@ The [known issues](../../docs/known-issues.md) are those that are still open. Nu
 | [46](bug-046-private-node-witness-limit.md) | Private nodes ignored the roster's witness limit |
 | [47](bug-047-honest-relays-pause-each-other.md) | Faulty nodes made honest relays pause each other |
 | [48](bug-048-invalid-and-false-forecasts.md) | Invalid forecasts exceeded the cap, and false ones made a mesh late |
-| [49](bug-049-traffic-beyond-the-cap.md) | Four kinds of traffic were outside the flood cap |
+| [49](bug-049-traffic-beyond-the-cap.md) | Five kinds of traffic were outside the flood cap |
 | [50](bug-050-push-budget-and-observer-slots.md) | Whoever came first took the origin's pushes, or the observer slots |
 | [51](bug-051-session-deadlock.md) | `Session` deadlocked in a `select!` loop |
 | [52](bug-052-gateway-errors.md) | A proxy's 502 or 504 was a permanent error |

@@ -28,12 +28,14 @@ then stops, so it is never paused. A flooder's further forecasts are control fra
 Honest peers sent 22 KiB/s on the median link, and at most 23 KiB/s on one without useful chunks (200 nodes of degree 10, 60 MiB every 2 s, simulated).
 A first attempt allowed 12 KiB/s. It suspended links 52 times in 28 blocks, and raised the worst block from 1,144 to 1,234 ms. The 36 KiB/s now allowed suspended none there.
 
-**Still open.** Forecasts of a witness that never arrives are not charged. Honest peers send them too and can supply no chunk, so a faulty producer
-could otherwise suspend every link before the next turn. Lifting such a suspension at the next complete witness was considered: the allowance is spent while the
-witness still looks live, so a producer that alternates complete and withheld witnesses keeps half of the leak.
+**Withheld witnesses.** Their forecasts were not charged. Honest peers send them too and can supply no chunk, so a faulty producer could otherwise suspend every link before
+the next turn. They are now charged 10 s after the last one, or at once while 1 MiB of a sender's is pending. The wasted budget pays alone until 40% of it is used, and only then does the
+forecast budget count. Honest peers sent at most 42 KB for each withheld block of 60 MiB, and 111 KB if 95% of it was served (200 nodes of degree 6, simulated). A minute at 94 KB/s suspends no link.
+
+Rejected: lifting a suspension at the next complete witness. A producer that alternates complete and withheld witnesses would keep half of the leak.
 
 **Cost.** When a node upstream fails, an honest peer's forecasts can be passed over until it has delivered a few chunks.
 With 20 MiB every 0.3 s, 8 suspensions occurred on 300 link directions in 60 blocks. A suspended link takes a round trip more for each chunk.
 
-**Tests.** `crates/protocol/tests/rules/forecast_floods.rs`, in which `forecasts_of_withheld_witnesses_count_toward_the_cap` is expected to fail; `false_forecasts_do_not_delay_a_mesh` in `crates/simulator/tests/estimates.rs`, with the new adversary
+**Tests.** `crates/protocol/tests/rules/forecast_floods.rs`; `false_forecasts_do_not_delay_a_mesh` in `crates/simulator/tests/estimates.rs`, with the new adversary
 `falsify_forecasts`; `nodes_with_unix_clocks_begin_with_different_chunks` in `crates/transfer/src/forecast/tests.rs`.

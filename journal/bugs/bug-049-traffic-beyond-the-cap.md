@@ -1,6 +1,6 @@
-# Bug 49: Four kinds of traffic were outside the flood cap
+# Bug 49: Five kinds of traffic were outside the flood cap
 
-**Found by** reading the journal and the code. One is fixed, and three are open. The tests are in `crates/protocol/tests/rules/peer_isolation.rs`.
+**Found by** reading the journal and the code. Two are fixed, and three are open. The tests are in `crates/protocol/tests/rules/peer_isolation.rs`.
 
 ## Late replies (fixed)
 
@@ -20,6 +20,22 @@
 
 **Test.** `late_replies_of_the_only_peer_are_capped`.
 
+## Repeated requests and rejects (fixed)
+
+**Found by** a language model that listed every frame which is classed as useful, and asked what bounds it.
+
+**How it showed.** A mesh peer requested each chunk of a withheld witness in a frame of its own, cancelled all of them in one forecast, and began again. In a test the node read 24 MB in 0.3 s.
+With four real processes the peer wrote 18.0 MB to a relay, which charged 2.1. A peer that rejected each request and offered the chunk again had free rejects too, at about 20 KB/s.
+
+**Cause.** A frame was free if it was new to its transfer, and a cancellation made a request new again.
+
+**Fix.** Being new is no longer enough. An identity's offers, requests and rejects for a live witness share one grant: 1 KiB, and 128 bytes for each chunk. The rest is provisional, so chunks that
+are sent to the peer pay for it, or its control budget. Honest peers used at most 31 bytes for each chunk in meshes of 200 nodes (simulated). The same peer now writes 3.3 MB, socket buffers included.
+
+**Rejected.** No grant at all: with a block every 0.3 s, an honest neighbor's frames would exceed the control budget.
+
+**Tests.** `crates/protocol/tests/rules/frame_loops.rs`.
+
 ## Padding (open)
 
 A peer that claims a long round trip is asked for up to 14 MiB of padding, from a budget of its own. With duplicates, a node read 21 MiB from it in
@@ -30,6 +46,9 @@ charged requested padding to the wasted budget, up to 5 MiB, and let useful chun
 
 No accounting closes this. The first witness on a long path needs 12 MiB of padding and 8 MiB of credit before its sender has delivered a useful byte, and an honest sender that
 is paused at that moment delivers the same 20 MiB as the attacker. So a lower grant makes that block late, and one budget over all bytes would pause the honest peer for two minutes.
+
+Closing the connection at the cap would discard the late chunks instead. But 12 MiB of padding and the control and useless budgets already exceed 16 MiB, so an honest peer would be closed
+after a few duplicates, and lose its open window. That was not built. A claimed round trip counts only up to twice the kernel's, so on real sockets the peer must also delay its acknowledgements.
 
 ## Searches (open)
 

@@ -10,7 +10,12 @@
 
 **Rejected.** Always serving that group first: a flood of real blocks would then delay a block that only the peer without the extension has.
 
-**Still open.** The flood still delays the read if only the peer without the extension has the commitment. A flood of real blocks shares the group of the read, and can delay it too.
+**Second fix.** A flood of real blocks shared the group of the read. A request with the full hop limit is its sender's own, because each node that forwards one lowers the limit. Those now form a group too.
+A block that the flood has queued first joins that group as well.
 
-**Tests.** In `crates/commitment-store/tests/rules/lookup_floods.rs`: `invented_blocks_that_a_requester_forwards_do_not_delay_its_own_lookup`, and the expected failure
-`forwarded_flood_does_not_delay_a_block_that_only_the_slow_peer_has`.
+**A wrong test.** `forwarded_flood_does_not_delay_a_block_that_only_the_slow_peer_has` was an expected failure, and failed without any flood: a peer without the extension can only dispute a commitment, never supply one. It is removed.
+
+**Still open.** A flood of real blocks delays a reader behind the node that forwards it. A group for each hop limit would not help, because the flooder can send from the same distance, and claim any greater one.
+
+**Tests.** In `crates/commitment-store/tests/rules/lookup_floods.rs`: `invented_blocks_that_a_requester_forwards_do_not_delay_its_own_lookup`, `forwarded_flood_of_real_blocks_does_not_delay_the_forwarder`, and the expected failure
+`forwarded_flood_of_real_blocks_does_not_delay_a_reader_behind_the_forwarder`.

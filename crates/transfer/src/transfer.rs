@@ -20,7 +20,7 @@ const FALLBACK_WAIT_QUEUES: u64 = 4;
 /// A request with more rejected indexes is no routine frame: its answer costs as much as it does.
 const ROUTINE_REJECTION_COUNT_MAX: usize = 64;
 /// The bytes of new offers, requests and rejects that are free for one identity, for each chunk of a
-/// live witness, and in addition for the witness. Honest peers in a mesh use about a fifth.
+/// live witness, and in addition for the witness. Honest peers in a mesh use up to a quarter.
 const GRANTED_BYTES_PER_CHUNK: u64 = 128;
 const GRANTED_BYTES_PER_WITNESS: u64 = 1024;
 
