@@ -104,7 +104,12 @@ The misses:
 ## What is left
 
 - **The sample is no longer twice the faulty fifth** above 240 nodes. Safety of the deadline rests on a secret choice, and on dials. Peers that learn all of the producer's connections, and all begin to lie within about
-  20 ms of its last first copy, are not noticed. Nor are peers that fake a plausible spread together. The receivers then dial the producer after 520 ms. Neither was simulated.
+  20 ms of its last first copy, are not noticed. Nor are peers that fake a plausible spread together. The receivers then dial the producer after 520 ms. The first case was not simulated.
+- **A false spread takes 9.3 and 15.9 s.** That is `attacks/neighbors-withhold` with a patched adversary, which offers every index up to the highest that it was given, and all once that is among the last 48. The liars need no channel
+  between them, because the producer scatters in order. The scatter ends, the stalled receivers pull from the producer, and it uploads 16 copies. The expected failure is
+  `new_connections_take_over_if_every_recipient_reports_a_false_spread` in `crates/transfer/src/scatter/tests.rs`. Two remedies were considered, and neither was built:
+  - Asking a few fresh nodes for their offers during each scatter would notice it in time, and changes the traffic of every honest block.
+  - Restarting the scatter when 16 peers report a stall would take about 1.8 s by estimate. But 16 faulty nodes could then mark the honest recipients as failed, and be drawn in their place.
 - A standby connection still has a heartbeat every 750 ms in each direction, which is about a sixth of the producer's frames. Without it, a dead connection would be found only when it is needed.
 - A round visits the recipients several times, and an origin's other exchanges once. Each push still visits the node's neighbors to choose its targets.
 - Nodes of a region below 2% of the roster have fewer than 2.5 links from each other node, to bound their connections. Below 0.8%, some chunks reach them only by request. That was not measured.
