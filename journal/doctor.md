@@ -43,6 +43,19 @@ Wrong guesses:
   A running relay now uses only members within 50 ms. At 30 ms, two such blocks took 527 and 541 ms, and the others 453 to 543.
 - **A member can simply delay its replies while it is busy.** The asker could not tell that from a slow link, so this was dropped before it was built.
 
+### Late replies
+
+An uplink of 20 Mbit/s with a burst of 1 MB measured as 21 to 32 in six runs on a busy machine, and the downlink always as 19 or 20. During the burst, the window grew to the burst's rate, and left a queue of 290 KB at the shaper.
+The acknowledgements of the members' replies waited in that queue. `ss` showed their congestion windows full, so the replies came in batches, about 100 ms apart. An average that began before a batch
+counted frames that the link had carried earlier, and each batch refilled the queue. A pause of a process has the same effect, because the shaper saves up its burst.
+
+| Option | Measured uplink, Mbit/s |
+|---|--:|
+| Read the replies while a write blocks, which was the first guess | 21 to 29 (5 runs) |
+| **A reply that is 40 ms late does not widen the window, and starts the warm-up again** | 19 (5 runs) |
+
+If no average is free of late replies, as on a very slow link or with members that pause for 150 ms in every 450, the report has the least of the rounds' maxima. That can be too high, but it never passes.
+
 ## A second process
 
 Comparing members' connections with the local relay's misses a second process that every member refuses. Members therefore count the duplicates that they refuse.
@@ -56,5 +69,3 @@ On a loop device that a cgroup throttled to 5, 15, 30 and 125 MiB/s, it measured
 ## Not verified
 
 No run had several hosts. The tests of cgroup limits read files that hide the real ones; only a quota of version 1 was also tried for real.
-
-A link of 20 Mbit/s with a burst of 1 MB was measured as 31 in one of three runs of the system tests. The cause was not traced. That test now accepts up to 44 instead of 30, which still excludes the 50 of a counted burst.

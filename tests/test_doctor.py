@@ -204,7 +204,7 @@ def test_false_link_rate_fails_in_its_direction(network: Network, host: Relay) -
         set_link_rates(*rates, burst="1mb")
         report = Report(host)
         report.assert_failed(check)
-        assert 10 <= int(report.get_message(check).split()[0]) < 45
+        assert 10 <= int(report.get_message(check).split()[0]) <= 30
 
 
 def test_rate_above_that_of_the_members_is_skipped(network: Network, host: Relay) -> None:

@@ -30,7 +30,7 @@ const MEMBER_COUNT_MIN: usize = 3;
 const MEMBER_COUNT_MAX: usize = 16;
 /// What one connection has in flight at most, with the recommended socket buffers.
 const WINDOW_BITS_MAX: f64 = (32 << 20) as f64;
-/// The start of a round is not counted, because a shaper first passes its burst.
+/// Not counted at the start of a round and after a late reply, because a shaper first passes its burst.
 const WARM_UP_DURATION: Duration = Duration::from_millis(150);
 /// The time over which a rate is averaged.
 const AVERAGING_DURATION: Duration = Duration::from_millis(200);
@@ -39,6 +39,10 @@ const SLOW_START_RTT_COUNT: u32 = 10;
 /// A member gets no more frames than it has answered twice over in a round trip and this time. That
 /// bounds the queue which a new block can meet, at any rate of the link.
 const QUEUE_DURATION: Duration = Duration::from_millis(5);
+/// A reply is *late* if it takes this much longer than that queue explains. Either a process has
+/// paused, and a shaper has saved up a burst, or the link has a queue, which also delays the
+/// acknowledgements of replies. In both cases, the replies that follow come faster than the link's rate.
+const LATE_REPLY_DELAY: Duration = Duration::from_millis(40);
 /// Beside a running relay. A round with a farther member is longer than the gap between two blocks,
 /// and the padding that is in flight would delay the next one.
 const RUNNING_RTT_MAX: Duration = Duration::from_millis(50);
@@ -60,11 +64,15 @@ struct Flow {
 struct Round {
     byte_count: AtomicU64,
     is_stopped: AtomicBool,
+    has_late_reply: AtomicBool,
 }
 
 #[derive(Default)]
 struct Measurement {
+    /// The highest rate without a late reply during it or during the warm-up before it.
     best_mbit: f64,
+    /// The least of the whole rounds' highest rates, with any replies. On a very slow link, all are late.
+    unfiltered_mbit: Option<f64>,
     whole_round_count: u32,
     /// The most that the members of a whole round can carry.
     capacity_mbit: f64,
@@ -126,7 +134,8 @@ fn select_members(answers: &[Answer], rtt_max: Duration, declared_mbit: f64) -> 
 
 impl Measurement {
     fn evaluate_rate(&self, check: Check, declared_mbit: f64, has_lost_members: bool) -> Finding {
-        let Self { best_mbit, whole_round_count, capacity_mbit } = *self;
+        let Self { best_mbit, unfiltered_mbit, whole_round_count, capacity_mbit } = *self;
+        let best_mbit = if best_mbit > 0.0 { best_mbit } else { unfiltered_mbit.unwrap_or(0.0) };
         let rates = format!("{best_mbit:.0} Mbit/s measured, {declared_mbit} declared");
         let reason = if best_mbit >= PASSING_SHARE * declared_mbit {
             return check.report(Passed, rates);
@@ -144,8 +153,8 @@ impl Measurement {
              for it refill within 3 hours"
                 .to_owned()
         } else {
-            "witnesses left no gap that was long enough: stop this relay, or try again when the \
-             network is less busy"
+            "witnesses or late replies left no gap that was long enough: stop this relay, or try \
+             again when the network is less busy"
                 .to_owned()
         };
         check.report(Skipped, format!("{declared_mbit} Mbit/s is unconfirmed, because {reason}"))
@@ -191,7 +200,8 @@ async fn measure_rate(
     Ok(measurement)
 }
 
-/// Raises `measurement.best_mbit` while `round` runs. Returns true if nothing has cut it short.
+/// Raises `measurement.best_mbit` while `round` runs. Returns true if the round is *whole*: nothing
+/// has cut it short, and none of its rates passes.
 async fn watch_round(
     round: &Round,
     relay: &mut LocalRelay,
@@ -202,20 +212,34 @@ async fn watch_round(
     let averaging_duration = AVERAGING_DURATION.max(2 * rtt);
     let warm_at = Instant::now() + WARM_UP_DURATION;
     let end_at = warm_at + SLOW_START_RTT_COUNT * rtt + averaging_duration * 5 / 4;
-    let mut samples = Vec::<(Instant, u64)>::new();
+    let (mut samples, mut valid_at, mut unfiltered_mbit) =
+        (Vec::<(Instant, u64)>::new(), warm_at, 0.0);
     while Instant::now() < end_at && measurement.best_mbit < declared_mbit {
         if !relay.check_idle().await? || round.is_stopped.load(Relaxed) {
             return Ok(false);
         }
         let (byte_count, now) = (round.byte_count.load(Relaxed), Instant::now());
+        if round.has_late_reply.swap(false, Relaxed) {
+            valid_at = now + WARM_UP_DURATION;
+        }
         if let Some((time, count)) = samples.iter().rfind(|(at, _)| now >= *at + averaging_duration)
         {
             let mbit = (byte_count - count) as f64 * 8.0 / (now - *time).as_micros() as f64;
-            measurement.best_mbit = measurement.best_mbit.max(mbit);
+            unfiltered_mbit = mbit.max(unfiltered_mbit);
+            if *time >= valid_at {
+                measurement.best_mbit = measurement.best_mbit.max(mbit);
+            }
         }
         samples.extend((now >= warm_at).then_some((now, byte_count)));
         sleep(POLL_INTERVAL).await;
     }
+    if unfiltered_mbit >= PASSING_SHARE * declared_mbit {
+        // If this rate was discarded, it still casts doubt on the earlier rounds.
+        measurement.whole_round_count = 0;
+        return Ok(false);
+    }
+    let least_mbit = measurement.unfiltered_mbit.get_or_insert(unfiltered_mbit);
+    *least_mbit = least_mbit.min(unfiltered_mbit);
     Ok(true)
 }
 
@@ -231,21 +255,18 @@ async fn run_flow(mut flow: Flow, check: Check, len: u32, round: Arc<Round>) -> 
         Check::Downlink => Message::PaddingRequest(len),
         _ => Message::Padding { len },
     };
-    let (mut open_count, mut reply_times) = (0, VecDeque::new());
+    let (mut send_times, mut reply_times) = (VecDeque::new(), VecDeque::new());
     let exchange = async {
         loop {
             // Two frames for each reply at most, so that no reply waits behind a long write.
             for _ in 0..2 {
-                if open_count <= 2 * reply_times.len() && !round.is_stopped.load(Relaxed) {
+                if send_times.len() <= 2 * reply_times.len() && !round.is_stopped.load(Relaxed) {
+                    send_times.push_back(Instant::now());
                     flow.send_frame(&request).await?;
-                    open_count += 1;
                 }
             }
-            if open_count == 0 {
-                return Some(());
-            }
+            let Some(sent_at) = send_times.pop_front() else { return Some(()) };
             flow.receive_reply().await?;
-            open_count -= 1;
             if flow.is_idle {
                 round.byte_count.fetch_add(len.into(), Relaxed);
             } else {
@@ -253,7 +274,11 @@ async fn run_flow(mut flow: Flow, check: Check, len: u32, round: Arc<Round>) -> 
             }
             let (now, age_max) = (Instant::now(), flow.session.rtt + QUEUE_DURATION);
             reply_times.drain(..reply_times.partition_point(|time| *time + age_max < now));
-            reply_times.push_back(now);
+            // A batch of late replies must not refill the queue.
+            match now - sent_at > 2 * age_max + LATE_REPLY_DELAY {
+                true => round.has_late_reply.store(true, Relaxed),
+                false => reply_times.push_back(now),
+            }
         }
     };
     let result = exchange.await;
