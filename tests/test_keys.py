@@ -264,7 +264,8 @@ def test_no_faulty_response_of_web3signer_is_published(
     web3signer.sign, keys = web3signer.sign_correctly, web3signer.keys
     web3signer.keys = {}
     wait_for_warning(relay, "no key with that address")
-    assert relay.send_request("GET", "/readyz").status == 503
+    response = relay.send_request("GET", "/readyz")
+    assert response.status == 503 and b"key import" not in response.body
     web3signer.keys = keys
     relay.wait_until_ready()
     assert publish_witness(relay, 1, b"first").status == 200
@@ -325,6 +326,7 @@ def test_names_the_defect_of_a_web3signer_key_file(relay: Relay) -> None:
         ("127.0.0.1:0", {}, "url: expected"),
         (f"http://user:{secret}@127.0.0.1:0", {}, "url: expected"),
         ("http://127.0.0.1:0", {"address": secret}, "address: expected 40"),
+        ("http://127.0.0.1:0", {"address": KEY.public_key.to_hex()}, "address: expected 40"),
         ("http://127.0.0.1:0", {"ca_file": "password"}, "need an https url"),
         ("https://127.0.0.1:0", {}, "needs ca_file"),
         ("https://127.0.0.1:0", {"ca_file": "password"}, "ca_file: expected certificates"),

@@ -1,4 +1,4 @@
-"""What only the Python client has: a caller's memory, and timeouts that are floats."""
+"""The Python client's arguments: a caller's memory, timeouts and addresses."""
 
 import importlib
 import io
@@ -46,3 +46,9 @@ def test_any_timeout_reads_a_witness_that_the_relay_has(
         assert [bytes(witness.data) for witness in witnesses] == [b"first"]
         assert session.wait_for_witness(1, header["block_hash"], None, timeout_s).data == b"first"
         assert connection.read_witness(1, header["block_hash"], timeout_s).data == b"first"
+
+
+@pytest.mark.parametrize("address", ["relay", "relay:", "relay:port", "relay:65536", "relay:1/v1"])
+def test_invalid_address_is_refused(client: ModuleType, address: str) -> None:
+    with pytest.raises(ValueError, match="is not HOST:PORT"):
+        client.Client(address, "token")

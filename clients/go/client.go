@@ -43,7 +43,12 @@ type Client struct {
 // token is the content of the relay's api.token_file. The client connects at its first call.
 func NewClient(address, token string) (*Client, error) {
 	host := strings.TrimSuffix(strings.TrimPrefix(address, "http://"), "/")
-	if parsed, err := url.Parse("http://" + host); err != nil || host == "" || parsed.Host != host {
+	parsed, err := url.Parse("http://" + host)
+	// Only a URL has a default port.
+	if err == nil && (parsed.Port() != "" || !strings.HasPrefix(address, "http://")) {
+		_, err = strconv.ParseUint(parsed.Port(), 10, 16)
+	}
+	if err != nil || host == "" || parsed.Host != host {
 		return nil, fmt.Errorf("API address %q is not HOST:PORT or http://HOST:PORT", address)
 	}
 	token = strings.TrimSpace(strings.TrimPrefix(token, "\ufeff"))

@@ -7,7 +7,7 @@ import (
 )
 
 func TestNewClientChecksItsArguments(t *testing.T) {
-	for _, address := range []string{"", "https://relay:7401", "relay:7401/v1", "relay:port"} {
+	for _, address := range []string{"", "https://relay:7401", "relay:7401/v1", "relay:port", "relay", "relay:", "relay:65536"} {
 		if _, err := NewClient(address, "token"); err == nil {
 			t.Errorf("address %q was accepted", address)
 		}

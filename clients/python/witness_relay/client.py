@@ -65,7 +65,9 @@ class Client:
     def __init__(self, address: str, token: str) -> None:
         """`address` is HOST:PORT or http://HOST:PORT, and `token` the content of api.token_file."""
         self._host = address.removeprefix("http://").removesuffix("/")
-        if not re.fullmatch(r"[^/\s]+", self._host):
+        match = re.fullmatch(r"(?:[^/\s:]+|\[[^/\s]+\])(?::([0-9]{1,5}))?", self._host)
+        # Only a URL has a default port.
+        if not (match and (int(match[1]) < 1 << 16 if match[1] else address.startswith("http://"))):
             raise ValueError(f"API address {address!r} is not HOST:PORT or http://HOST:PORT")
         self._token = token.removeprefix("\ufeff").strip()
         if not (self._token and self._token.isprintable()):

@@ -60,7 +60,11 @@ pub(crate) struct Connection {
 impl Connection {
     pub fn new(url: &str, token: &str) -> Result<Self> {
         let authority = url.strip_prefix("http://").unwrap_or(url).trim_end_matches('/');
-        let authority = authority.parse().map_err(|_| {
+        // Only a URL has a default port.
+        let has_port = |it: &Authority| {
+            it.port_u16().is_some() || (url.starts_with("http://") && it.as_str() == it.host())
+        };
+        let authority = authority.parse().ok().filter(has_port).ok_or_else(|| {
             Error::InvalidArgument(format!("API URL {url:?} is not http://HOST:PORT"))
         })?;
         let mut authorization = HeaderValue::try_from(format!("Bearer {}", token.trim()))
@@ -200,6 +204,16 @@ mod tests {
     use tokio::net::TcpListener;
 
     use super::*;
+
+    #[test]
+    fn only_a_url_has_a_default_port() {
+        for url in ["relay", "relay:", "relay:65536", "http://relay:65536"] {
+            assert!(Connection::new(url, "token").is_err(), "{url}");
+        }
+        for url in ["relay:7401", "http://relay", "http://[::1]", "[::1]:7401"] {
+            assert!(Connection::new(url, "token").is_ok(), "{url}");
+        }
+    }
 
     /// Attaches the BPF program `ret 0`.
     fn drop_incoming_packets(socket: SockRef<'_>) {

@@ -304,6 +304,7 @@ impl Config {
     }
 
     pub(crate) fn validate(&self) -> Result<()> {
+        self.check_token_paths()?;
         let network = &self.network;
         for (key, value) in [
             ("network.uplink_mbit", network.uplink_mbit),

@@ -72,6 +72,12 @@ pub fn check_writable_directory(path: &Path) -> Result<()> {
         .with_context(|| format!("the directory {} is not writable", existing.display()))
 }
 
+/// Returns true if both paths lead to one existing file, through any links.
+pub fn is_same_file(first: &Path, second: &Path) -> bool {
+    let read_id = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+    read_id(first).is_some_and(|id| read_id(second) == Some(id))
+}
+
 /// Returns the inode number of `file`, and its birth time in nanoseconds, or 0 if the file system has
 /// none. No program that copies files can set them. The device number can change at a reboot.
 pub fn read_inode_identity(file: &File) -> io::Result<(u64, u128)> {

@@ -8,8 +8,10 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::{getegid, geteuid, getgroups};
 use serde::{Deserialize, Serialize};
 
-use crate::config::ApiConfig;
-use crate::files::{check_writable_directory, create_file, get_parent_directory, read_text};
+use crate::config::{ApiConfig, Config};
+use crate::files::{
+    check_writable_directory, create_file, get_parent_directory, is_same_file, read_text,
+};
 
 /// The permissions of a token file, written in octal digits. Only its owner may write to it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -60,6 +62,28 @@ impl ApiConfig {
         let read_only = check_token_file(path, self.read_token_group, data_directory)
             .context("api.read_token_file")?;
         ensure!(*path != self.token_file && (full.is_none() || full != read_only), EQUAL_TOKENS);
+        Ok(())
+    }
+}
+
+impl Config {
+    /// Fails if a token file is a key or the password, which every client would then hold.
+    pub(crate) fn check_token_paths(&self) -> Result<()> {
+        let secrets = [("identity_key_file", &self.identity_key_file)]
+            .into_iter()
+            .chain(self.producer_key_files.iter().map(|path| ("producer_key_files", path)))
+            .chain(self.key_password_file.iter().map(|path| ("key_password_file", path)));
+        for (secret_name, secret_path) in secrets {
+            for (name, path) in [
+                ("api.token_file", Some(&self.api.token_file)),
+                ("api.read_token_file", self.api.read_token_file.as_ref()),
+            ] {
+                ensure!(
+                    !path.is_some_and(|path| is_same_file(path, secret_path)),
+                    "{name} and {secret_name} are the same file: give the token a file of its own"
+                );
+            }
+        }
         Ok(())
     }
 }

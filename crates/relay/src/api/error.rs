@@ -114,7 +114,8 @@ impl ApiError {
 
 impl From<ApiError> for crate::error::Error {
     fn from(error: ApiError) -> Self {
-        Self::Api(error.body)
+        let (_, stopping_code, _) = Cause::Stopping.get_properties();
+        if error.body.code == stopping_code { Self::Stopped } else { Self::Api(error.body) }
     }
 }
 
@@ -172,5 +173,15 @@ fn describe_state(subject: &str, state: WitnessState, rejected_root: Option<Hash
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
         (self.status, Json(self.body)).into_response()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn embedded_call_that_races_the_shutdown_is_stopped() {
+        assert_eq!(crate::Error::from(ApiError::stopping()), crate::Error::Stopped);
     }
 }

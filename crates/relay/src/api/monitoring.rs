@@ -117,10 +117,14 @@ fn check_readiness(api: &Api, status: &NodeStatus, refusal: Option<&str>) -> Res
                     || refusal.is_some()
                     || is_storage_refusing(api, height)) =>
         {
-            let message = format!(
-                "the relay cannot sign at height {height}: see the warnings of `witness-relay status`; a \
-                 key without a signing record needs `witness-relay key import`"
+            let mut message = format!(
+                "the relay cannot sign at height {height}: see the warnings of `witness-relay status`"
             );
+            // An import is unsafe as a remedy for any other cause.
+            let command = "witness-relay key import";
+            if api.relay.signers.list_warnings().iter().any(|it| it.contains(command)) {
+                message += &format!("; a key without a signing record needs `{command}`");
+            }
             Err(ApiError::new(Cause::SignerUnavailable, message))
         }
         _ => Ok(()),

@@ -1,11 +1,11 @@
 //! `key generate`, `key encrypt`, `key show`, `key import` and `key export`.
 
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use witness_commitment::PublicKey;
 use witness_relay::Config;
+use witness_relay::files::is_same_file;
 use witness_relay::keys::{
     Password, create_key_file, encrypt_key_file, generate_key, read_password_file, read_public_key,
 };
@@ -88,11 +88,6 @@ impl KeyArguments {
             None => Config::load(&self.config)?.read_key_config()?,
         })
     }
-}
-
-fn is_same_file(first: &Path, second: &Path) -> bool {
-    let read_id = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
-    read_id(first).is_some_and(|id| read_id(second) == Some(id))
 }
 
 pub fn run_key_command(command: KeyCommand) -> Result<()> {

@@ -48,7 +48,7 @@ struct Document {
 #[serde(deny_unknown_fields)]
 struct Settings {
     url: String,
-    address: PublicKey,
+    address: String,
     ca_file: Option<PathBuf>,
     /// A certificate chain and its private key.
     client_certificate_file: Option<PathBuf>,
@@ -69,10 +69,16 @@ impl Web3Signer {
     /// Parses the `text` of the key file `path`, and reads its certificates. It does not connect.
     pub(super) fn parse_text(path: &Path, text: &str) -> Result<Self> {
         let Document { web3signer: settings } = parse_toml(path, text)?;
+        // No error quotes its value, which may be a secret.
+        let address =
+            settings.address.parse().ok().filter(|it| PublicKey::get_address(it).is_some());
+        let address = address.with_context(|| {
+            format!("{}: address: expected 40 hexadecimal digits", path.display())
+        })?;
         let client = settings.build_client(get_parent_directory(path));
         Ok(Self {
             client: client.with_context(|| path.display().to_string())?,
-            address: settings.address,
+            address,
             url: settings.url.trim_end_matches('/').to_owned(),
             identifier: Mutex::default(),
             last_error: Mutex::new(Some("Web3Signer has not replied yet".to_owned())),
@@ -171,8 +177,6 @@ impl Settings {
         &self,
         directory: &Path,
     ) -> Result<Client<HttpsConnector<HttpConnector>, Full<Bytes>>> {
-        // Neither error quotes its value, which may be a secret.
-        ensure!(self.address.get_address().is_some(), "address: expected 40 hexadecimal digits");
         let uri = self.url.parse::<Uri>().ok().filter(|_| !self.url.contains(['@', '?', '#']));
         match uri.as_ref().and_then(Uri::scheme_str) {
             Some("https") => ensure!(self.ca_file.is_some(), "an https url needs ca_file"),

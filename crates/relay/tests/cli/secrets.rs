@@ -46,3 +46,25 @@ fn no_command_replaces_its_password_file() {
         assert_eq!(fs::read(directory.path().join("own.key")).unwrap(), expected);
     }
 }
+
+#[test]
+fn no_key_or_password_file_is_a_token_file() {
+    let directory = tempfile::tempdir().unwrap();
+    expect_success(&mut build_command(&directory, "init --chain-id c --producer"));
+    fs::write(directory.path().join("password"), "secret").unwrap();
+    fs::hard_link(directory.path().join("producer.key"), directory.path().join("link")).unwrap();
+    for (setting, name, expected) in [
+        ("token_file", "./identity.key", "identity_key_file"),
+        ("read_token_file", "link", "producer_key_files"),
+        ("read_token_file", "password", "key_password_file"),
+    ] {
+        let text = format!(
+            "chain_id = 'c'\ndata_directory = 'data'\nidentity_key_file = 'identity.key'\n\
+             producer_key_files = ['producer.key']\nkey_password_file = 'password'\n\
+             api.{setting} = '{name}'\n"
+        );
+        fs::write(directory.path().join("config.toml"), text).unwrap();
+        let expected = format!("api.{setting} and {expected} are the same file");
+        expect_failure(&mut build_command(&directory, "config check"), 1, &expected);
+    }
+}
