@@ -72,8 +72,13 @@ The runs have no TCP statistics that could separate them.
 
 ## What is left
 
-**Both targets are still missed.** [Performance](../docs/performance.md#the-corpus) has 20 new cases of each family. That build still had long rounds at sentries.
+**Both targets are still missed.** These are 20 new cases of each family, with `--seed 930000 --count 20 --max-nodes 200`. That build still had long rounds at sentries.
 Its three late mesh blocks were late at most or all nodes, and were not traced.
+
+| Family | Blocks | Median | Worst | Above the target | Late | Download |
+|---|---:|---:|---:|---:|---:|---:|
+| Sentries, with faults | 86 | 999 | 1,359 | 3 | 0 | 1.15 |
+| Mesh of degree 6, with faults | 81 | 1,155 | 2,251 | 3 | **3** | 1.07 |
 
 - A sentry that alone serves two private nodes needs about 1,250, and one that serves three 1,740. No rule shortens that.
 - A mesh producer with one or two honest peers still takes 1,400 to 2,000. Those uplinks carry two copies or more, and P5 limits the open requests on a long path.
