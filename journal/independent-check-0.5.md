@@ -73,7 +73,7 @@ The stall first looked like a regression, because two older builds passed 24 ran
 ## Open
 
 - **After an equivocation, a private node or a follower can lack the side that it has pinned.** Its state stayed `unavailable`, although a roster node held that side. Its sentries or gateways had presumably
-  accepted the other one, and a relay fetches only its own choice. This was seen in one run, at two nodes. P3 exempts such a block.
+  accepted the other one, and a relay fetches only its own choice. This was seen in one run, at two nodes. P3 exempts such a block. It is [bug 291](bugs/bug-291-pinned-side-behind-sentries.md).
 - Some witnesses were unreadable at the end of a run: a side of an equivocation that no other node had accepted, and one final block in a run with 176 faults. Wipes and damage
   that removed every copy fit the record, but the disks were not inspected.
 

@@ -292,3 +292,5 @@ The [known issues](../../docs/known-issues.md) are those that are still open. Nu
 | [288](bug-288-ready-after-refusal-at-unrecorded-tip.md) | `/readyz` returns to 200 while the next height is still refused |
 | [289](bug-289-backlog-drops-writes.md) | A backlog dropped witnesses before an idle disk |
 | [290](bug-290-handshake-counts-against-reply.md) | A distant holder's handshake counted against its reply |
+| [291](bug-291-pinned-side-behind-sentries.md) | A pinned side does not pass sentries that have accepted the other one |
+| [292](bug-292-pin-waits-for-next-lookup.md) | A pin reached the sentry only with the next lookup |

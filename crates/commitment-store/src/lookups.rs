@@ -179,6 +179,14 @@ impl Lookups {
         }
     }
 
+    /// Makes the next round of an open lookup due, because its requests carry the new pin of `key`.
+    pub fn record_pin(&mut self, now: Timestamp, key: &CommitmentKey) {
+        self.record_commitment(key);
+        if let Some(lookup) = self.open.get_mut(key) {
+            lookup.next_round = Some((now, LOOKUP_HOP_LIMIT));
+        }
+    }
+
     /// Returns true if a request of `peer` is to be answered.
     pub fn try_charge_reply(&mut self, now: Timestamp, peer: PeerKey) -> bool {
         self.peers.get_mut(peer).is_some_and(|it| it.reply_budget.try_charge(now, 1))

@@ -119,6 +119,7 @@ impl CommitmentStore {
             [side] => {
                 self.record_pin(key, pin);
                 self.choose_pinned(side);
+                self.lookups.record_pin(now, &key);
             }
             [first, second] => {
                 let [first_len, second_len] = [first, second].map(|it| it.commitment.witness_len);

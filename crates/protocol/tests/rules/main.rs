@@ -18,6 +18,7 @@ mod history;
 mod missed_witnesses;
 mod old_blocks;
 mod peer_isolation;
+mod pinned_sides;
 mod private_nodes;
 mod pulled_origin;
 mod repeated_publishes;
