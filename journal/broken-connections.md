@@ -84,6 +84,13 @@ while such a connection is open. With a roster of five, the first block failed, 
 - The first version kept the count in the connection. Behind a proxy, the acceptor hears the dialer and sees its own bytes acknowledged, so it refuses the replacement,
   and both connections end. The count was lost each time. It now belongs to the identity.
 
+**The way back.** Such a connection used to keep its segments and its warning until it ended, also after a repair or a wrong diagnosis. Now the dialer runs the large-packet check of `doctor` in a
+query session, with one such peer every 10 s, and replaces the connection if it passes (`crates/relay/src/segment_probe.rs`). In `black_holes.rs`, the warning was still there 60 s after the repair, and now ends with the next probe.
+
+- Trying full segments on the connection itself, after a timeout, would cost a path that is still broken two stalls each time. It was not built.
+- The replacement is a close and a dial, because a new connection wins only over a stalled one. A node with one peer can get one block late for it.
+- If only some flows of a path drop large packets, a probe can pass and the replacement stall. So a peer is replaced at most once an hour.
+
 ## A clone
 
 Of two inbound connections of one identity, the one from the identity's IP address wins. With a host name or NAT the first one stays, and the refused process now names
@@ -111,5 +118,5 @@ Replacing such a connection would delete this rule too, but a queue looks the sa
 
 - A firewall that forgets a connection, and passes a new one at once, costs 2 s and a handshake from that moment.
 - A replacement starts with a small window. Its padding takes about seven round trips, and without chunks in between, an identity's budget pays for 14 MiB.
-- A connection with small segments keeps them, and its warning, until it ends: also after the path is repaired, or if two outages in a row each hit its first large frames.
+- A connection with small segments to a peer of 0.4.0 keeps them, and its warning, until it ends.
 - If only a node of 0.4.0 can dial, it keeps its own rules.

@@ -42,6 +42,7 @@ pub mod peer_selector;
 pub mod query;
 mod reload;
 mod runtime;
+mod segment_probe;
 #[doc(hidden)]
 pub mod signer;
 mod sockets;

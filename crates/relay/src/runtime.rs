@@ -47,6 +47,7 @@ use crate::event_log::EventLog;
 use crate::metrics::Metrics;
 use crate::panics::{spawn_blocking, spawn_task};
 use crate::query;
+use crate::segment_probe::restore_full_segments;
 use crate::signer::Signers;
 use crate::sockets::listen_on;
 use crate::state::RelayState;
@@ -198,6 +199,7 @@ async fn serve_until_stop(
     let api = start_api(config, relay.clone())?;
     let queries = query::serve_queries(query_sessions, relay.clone(), api.clone());
     relay.connector.get_runtime().spawn(watch_future(queries));
+    relay.connector.get_runtime().spawn(watch_future(restore_full_segments(relay.clone())));
     spawn_task(warn_until_ready(relay.clone()));
     let workers = Workers::start(&relay, driver, record_store, stop_signal)?;
 

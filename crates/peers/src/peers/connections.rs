@@ -180,6 +180,15 @@ impl Peers {
         connections.map(|(_, it)| it.get_endpoint().identity).collect()
     }
 
+    /// Closes the connection of `identity` if it has small segments, so that the next dial uses full ones.
+    pub fn end_small_segments(&mut self, identity: &PublicKey) {
+        let uses_small_segments = self.find_open(identity).is_some_and(|it| it.uses_small_segments);
+        if let Some(peer) = self.find_identity(identity).filter(|_| uses_small_segments) {
+            self.dialer.clear_stalls(identity);
+            self.close_connection(peer, CloseReason::Replaced);
+        }
+    }
+
     pub(super) fn find_open(&self, identity: &PublicKey) -> Option<&Connection> {
         self.connections.get_open(self.find_identity(identity)?)
     }

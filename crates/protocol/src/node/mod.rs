@@ -8,6 +8,7 @@ mod history;
 mod outputs;
 mod queries;
 mod rosters;
+mod segments;
 mod validator;
 mod view;
 

@@ -3,11 +3,6 @@
 use crate::*;
 
 impl<S: ChunkScheme> Node<S> {
-    /// Lists the peers whose connections this node has dialed with small segments.
-    pub fn list_small_segment_peers(&self) -> Vec<witness_commitment::PublicKey> {
-        self.peers.list_small_segment_peers()
-    }
-
     pub fn get_chain_view(&self) -> &ChainView<Schedule> {
         self.store.get_chain_view()
     }

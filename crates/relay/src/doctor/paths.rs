@@ -17,7 +17,7 @@ use witness_protocol::Message;
 use witness_transport::{Endpoint, Session, accept_stream};
 
 use super::Outcome::*;
-use super::members::{Answer, Survey, format_members, send_probe};
+use super::members::{Answer, Member, Survey, format_members, send_probe};
 use super::settings::LARGE_PACKETS_ADVICE;
 use super::{Check, Finding, LocalRelay};
 use crate::config::{Address, NetworkConfig};
@@ -171,6 +171,18 @@ fn check_dials(
         select_outcome(error_count, dial_count),
         format!("{error_count} of {members} cannot dial {address:.259} ({error}): {fix}"),
     )
+}
+
+/// Returns true if a query session with `identity` carries full packets in both directions.
+pub(crate) async fn probe_large_packets(
+    endpoint: &Endpoint,
+    identity: PublicKey,
+    address: String,
+) -> bool {
+    match send_probe(endpoint, &Member { identity, name: None, address }, false).await {
+        Ok((_, mut session)) => exchange_large_frames(&mut session).await.is_ok(),
+        Err(_) => false,
+    }
 }
 
 /// The session has just carried small frames in both directions.
