@@ -71,7 +71,7 @@ lossy paths of 227 ms, where any further frame shifts the simulated losses: with
 
 ## Open delays
 
-Both were seen on real processes. Neither gave a wrong witness, and neither has a test in the repository.
+Both were seen on real processes, and neither gave a wrong witness. The first is [bug 292](bugs/bug-292-pin-waits-for-next-lookup.md), which is fixed. The second did not recur in a [retry](known-issues-retry.md).
 
 **An equivocated block behind sentries.** A private node and its two sentries lose their stores. A second private node, also wiped, tells the sentries that the heights are
 final. A hostile peer of the sentries has a second witness of each of eight blocks, which the first node reads in sequence, with `witness_root` in the headers.

@@ -62,3 +62,18 @@ make a live block wait whenever its header arrives first. Taking it from the hig
 The limit of 10 s was meant to go, and stays. It is what protects signing, a block that was signed ahead of its height, and a node without headers, up to about 4,000 excluded blocks.
 The cost of the check is that a hostile peer can hold each missed block for 1 s, because that release answers one request at a time. The block that a read waits for goes first.
 The tests are in `block_checks.rs`, in virtual time. It also holds on real processes, with a holder of 0.3.0 and 7,000 blocks of another signer. One of 0.4.0 omits the other signer, and did not need the rule at up to 12,000.
+
+## What remains for a holder of an earlier release
+
+Once its wait for such a holder has ended, a node can sign a second witness, or accept one of a block above the chain's height at its start. Both need these two conditions:
+
+- The node has lost its choice, and no header states the root. For a signature, its signing record was also restored from a snapshot without the documented step.
+- The only holder lacks the extension `segment`, and has so many blocks of another signer that its short pages take over 10 s. By the rules, one such page near the latest header also ends the wait; that was not run.
+
+The first version of the test had the lost choice at the next height, and passed, because the turns near the latest header have requests of their own.
+
+Each rule that would close it lets any peer that claims that release break P3. A check of each live block or signature waits up to 1 s for that peer. Awaiting all pages lets it stop a start for hours.
+Requests for the coming heights can be sent ahead, but were the removed probes: they fail without headers, and at a height with a page of excluded siblings.
+
+The expected failures are `lost_choice_above_the_start_height_is_recovered_from_a_holder_of_each_release` and `lost_signature_is_recovered_from_a_holder_of_each_release` in `block_checks.rs`.
+Each first passes with a holder of this release and the same store. The delay of the checks is `peer_with_truncated_pages_delays_the_missed_blocks_by_at_most_one_timeout`: 20 blocks take 27.6 s.

@@ -20,3 +20,5 @@ so the named gaps were still merged.
 
 **Fixed in 0.5.0.** With [Catch-up by segment](../catch-up-by-segment.md), a list has one more range for each named turn, so no turn is merged into the gaps. Both expected failures pass.
 A peer of an earlier release still merges its ranges.
+Beside only such peers a node is ready, and confirms the merged turns as its requests narrow: after 5.6 s with 30 gaps, 21 s with 100, 46 s with 200 and 134 s with 500, in virtual time.
+That peer is this code without the extension, not the binary of 0.4.0. The expected failure is `forged_announcements_in_30_gaps_delay_no_turn_beside_an_earlier_release`.

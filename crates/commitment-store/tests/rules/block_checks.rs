@@ -15,6 +15,14 @@ fn restart_beside_old_peer(
     held: &[VerifiedAnnouncement],
     shared: &[VerifiedAnnouncement],
 ) -> Network {
+    restart_beside_peer(held, shared, true)
+}
+
+fn restart_beside_peer(
+    held: &[VerifiedAnnouncement],
+    shared: &[VerifiedAnnouncement],
+    is_previous_release: bool,
+) -> Network {
     let build_entry =
         |it: &VerifiedAnnouncement| ((&it.commitment).into(), Announcement::clone(it));
     let mut network =
@@ -29,7 +37,7 @@ fn restart_beside_old_peer(
     peer.disk.schedule = peer.disk.schedule.merge_update(&failover, 0).unwrap();
     let excluded = Vec::from_iter((1000..6000).map(|it| sign_edited(OTHER_PRODUCER, it, |_| {})));
     peer.disk.commitments.extend(excluded.iter().chain(held).map(build_entry));
-    (peer.delay_ms, peer.is_previous_release) = (150, true);
+    (peer.delay_ms, peer.is_previous_release) = (150, is_previous_release);
     [OLD_PEER, NODE].into_iter().for_each(|node| network.start_node(node));
     network.add_header(NODE, &sign_block(START_HEIGHT));
     network.wait_until_ready(NODE);
@@ -95,4 +103,47 @@ fn block_that_is_read_is_checked_first_and_the_operator_can_waive_the_others() {
     assert!(network.is_accepted(NODE, &blocks[50]) && !network.is_accepted(NODE, &blocks[49]));
     network.call_store(NODE, |store, _| store.force_readiness()).unwrap();
     assert!(blocks.iter().all(|block| network.is_accepted(NODE, block)));
+}
+
+/// An expected failure: only the holder has the lost choice, which was signed far above `START_HEIGHT`.
+#[test]
+#[should_panic(expected = "the node has accepted a second witness: is_previous_release is true")]
+fn lost_choice_above_the_start_height_is_recovered_from_a_holder_of_each_release() {
+    let (choice, conflict) = (sign_block(500), sign_conflict(500));
+    for is_previous_release in [false, true] {
+        let mut network = restart_beside_peer(&[choice], &[], is_previous_release);
+        network.inject_announcement(2, NODE, conflict);
+        network.advance_time(2000);
+        assert!(
+            !network.is_accepted(NODE, &conflict),
+            "the node has accepted a second witness: is_previous_release is {is_previous_release}"
+        );
+    }
+}
+
+/// An expected failure. The signing record still refuses that signature, unless it was restored too.
+#[test]
+#[should_panic(expected = "the node may sign a second witness: is_previous_release is true")]
+fn lost_signature_is_recovered_from_a_holder_of_each_release() {
+    let choice = sign_block(10);
+    for is_previous_release in [false, true] {
+        let network = restart_beside_peer(&[choice], &[], is_previous_release);
+        let target = network.get_store(NODE).check_publish(get_block(&choice));
+        assert!(
+            target.ok().is_none_or(|it| it.existing == Some(choice)),
+            "the node may sign a second witness: is_previous_release is {is_previous_release}"
+        );
+    }
+}
+
+/// An expected failure: that release answers one request at a time, and any peer can claim it.
+#[test]
+#[should_panic(expected = "the missed blocks are accepted late")]
+fn peer_with_truncated_pages_delays_the_missed_blocks_by_at_most_one_timeout() {
+    let blocks = Vec::from_iter((1..=20).map(sign_block));
+    let mut network = restart_beside_old_peer(&[], &blocks);
+    network.hosts[OLD_PEER].delay_ms = 450;
+    let elapsed_ms =
+        network.wait_until(|it| blocks.iter().all(|block| it.is_accepted(NODE, block)));
+    assert!(elapsed_ms <= 1100, "the missed blocks are accepted late: elapsed_ms is {elapsed_ms}");
 }

@@ -315,6 +315,24 @@ fn false_report_delays_a_failover_no_longer_with_two_honest_peers() {
     assert!(delay_ms <= 450, "the delay is {} ms", delay_ms.next_multiple_of(100));
 }
 
+/// An expected failure: node 2 fences all heights, and each request names at most 128 turns.
+#[test]
+#[should_panic(expected = "a false fence delays readiness")]
+fn false_fence_delays_readiness_by_at_most_two_timeouts() {
+    let mut network = Network::configure_full_mesh(3);
+    let build_turn = |height: u64| build_update(1, height, height, 1 + height as u8 % 2).turns[0];
+    let update = ScheduleUpdate { version: 1, turns: (1..=1280).map(build_turn).collect() };
+    let schedule = Schedule::default().merge_update(&update, 0).unwrap();
+    network.hosts.iter_mut().for_each(|host| host.disk.schedule = schedule.clone());
+    let mut network = network.start();
+    network.hosts[2].reply_filter = Some(Box::new(|reply| {
+        reply.catch_up.iter_mut().for_each(|report| report.unlisted_heights = vec![0..=u64::MAX]);
+    }));
+    network.hosts[2].delay_ms = 450;
+    let elapsed_ms = network.restart_node(0);
+    assert!(elapsed_ms <= 450 + 2100, "a false fence delays readiness: elapsed_ms is {elapsed_ms}");
+}
+
 #[test]
 fn endless_pages_near_a_live_block_do_not_delay_it() {
     let mut network = start_filled_line(3, 2000);

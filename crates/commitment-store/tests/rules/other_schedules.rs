@@ -197,7 +197,7 @@ fn peer_with_another_producer_in_1200_turns_is_awaited() {
 }
 
 /// Node 1 has seen announcements at every height before its start. Turns of 9 heights leave gaps.
-fn assert_restart_after_forged_announcements(turn_count: u64, turn_height_count: u64) {
+fn start_after_forged_announcements(turn_count: u64, turn_height_count: u64) -> Network {
     let producers =
         [PRODUCER, OTHER_PRODUCER].map(|it| sign_edited(it, 1, |_| {}).commitment.producer);
     let mut network = Network::configure_line(2);
@@ -210,7 +210,12 @@ fn assert_restart_after_forged_announcements(turn_count: u64, turn_height_count:
     let schedule = Schedule::default().merge_update(&update, 0).unwrap();
     network.hosts.iter_mut().for_each(|host| host.disk.schedule = schedule.clone());
     network.hosts[1].disk.unscheduled_heights = vec![0..=20_000];
-    let elapsed_ms = network.start().restart_node(0);
+    network.start()
+}
+
+fn assert_restart_after_forged_announcements(turn_count: u64, turn_height_count: u64) {
+    let mut network = start_after_forged_announcements(turn_count, turn_height_count);
+    let elapsed_ms = network.restart_node(0);
     assert!(elapsed_ms <= 1500, "{turn_count} turns take {elapsed_ms} ms");
 }
 
@@ -227,6 +232,18 @@ fn forged_announcements_in_2000_gaps_do_not_delay_a_restart() {
 #[test]
 fn forged_announcements_in_200_gaps_do_not_delay_a_restart() {
     assert_restart_after_forged_announcements(200, 9);
+}
+
+/// An expected failure: that release merges the gaps into 16 ranges, which include the turns between them.
+#[test]
+#[should_panic(expected = "some turns are unconfirmed")]
+fn forged_announcements_in_30_gaps_delay_no_turn_beside_an_earlier_release() {
+    let mut network = start_after_forged_announcements(30, 9);
+    network.crash_node(0);
+    network.hosts[1].lacks_segments = true;
+    network.start_node(0);
+    let elapsed_ms = network.wait_until(|it| (0..30).all(|turn| can_publish(it, 0, 10 * turn + 1)));
+    assert!(elapsed_ms <= 1500, "some turns are unconfirmed for {elapsed_ms} ms");
 }
 
 /// Nodes 1 and 2 lack 20 turns of the wiped node 0, and have lost its announcements there. Node 3 has the

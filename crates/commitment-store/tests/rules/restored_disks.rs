@@ -402,3 +402,27 @@ fn wiped_node_recalls_no_final_commitment_before_its_peers_have_connected() {
     request_recall(&mut network);
     assert!(network.hosts[1].disk.equivocations.contains_key(&key));
 }
+
+/// Nodes 1 and 2 have rolled back, node 3 is down, and nodes 0 and 4 stay in the abandoned epoch.
+#[test]
+fn node_that_loses_its_store_during_a_rollback_is_ready_after_one_timeout() {
+    for (last_height, signer) in
+        [(1_000_000, PRODUCER), (1_000_000, OTHER_PRODUCER), (25, PRODUCER)]
+    {
+        let mut network = Network::configure_full_mesh(5).start();
+        (1..=30).for_each(|height| network.publish_block(sign_block(height)));
+        (0..5)
+            .for_each(|node| network.call_store(node, |it, now| it.set_finalized_height(now, 20)));
+        let schedule = network.hosts[0].disk.schedule.clone();
+        network.restore_node(0, Restored { schedule, ..Restored::default() });
+        network.crash_node(3);
+        let view = ChainView::from_schedule(1, &build_update(1, 1, last_height, signer));
+        let view = ChainView { finalized_height: Some(10), ..view };
+        for node in 1..3 {
+            network.call_store(node, |store, now| store.update_chain(now, &view)).unwrap();
+        }
+        network.start_node(0);
+        let elapsed_ms = network.wait_until_ready(0);
+        assert!(elapsed_ms <= 1100, "elapsed_ms is {elapsed_ms}: {view:?}");
+    }
+}

@@ -137,7 +137,7 @@ fn list_late_blocks(scenario: &str) -> Vec<String> {
 }
 
 /// Simulates `plan`, and returns the details of its violations of `rule`. Any other one panics.
-fn list_violations(plan: &Plan, rule: Rule) -> Vec<String> {
+pub fn list_violations(plan: &Plan, rule: Rule) -> Vec<String> {
     let violations = check_history(&run_scenario(plan).unwrap()).unwrap().violations;
     assert!(violations.iter().all(|it| it.rule == rule), "{violations:?}");
     violations.into_iter().map(|violation| violation.detail).collect()

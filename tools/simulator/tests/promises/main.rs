@@ -3,6 +3,7 @@
 mod catch_up;
 mod followers;
 mod incomplete_witnesses;
+mod late_blocks;
 mod links;
 mod meshes;
 mod outages;

@@ -1,0 +1,109 @@
+//! Expected failures for the known issues that make a block late in only some runs. Each stops at its
+//! first late seed, so it needs all of its seeds only once the issue is fixed.
+
+use std::ops::RangeInclusive;
+
+use witness_checker::Rule;
+use witness_scenario::Plan;
+
+use crate::links::list_violations;
+
+/// Asserts that `scenario` keeps `rule` with each of `seeds`. Any other violation has another message.
+fn assert_on_time(rule: Rule, seeds: RangeInclusive<u64>, scenario: &str) {
+    for seed in seeds {
+        let plan = Plan::parse(&format!("seed = {seed}\n{scenario}")).unwrap();
+        let late_blocks = list_violations(&plan, rule);
+        assert!(late_blocks.is_empty(), "a block is late with seed {seed}: {late_blocks:?}");
+    }
+}
+
+fn format_group(region: &str, node_count: usize, mbit: u32) -> String {
+    format!(
+        "region = '{region}', node_count = {node_count}, uplink_mbit = {mbit}, downlink_mbit = {mbit}"
+    )
+}
+
+/// Node 0 produces, and node 17 is in the other region. `selector` selects a host with 70% steal time.
+fn assert_on_time_with_steal_time(selector: &str) {
+    let (eu, ap) = (format_group("eu", 12, 1000), format_group("ap", 6, 1000));
+    let scenario = format!(
+        "chain = {{ block_count = 4, witness_kib = [61440], producer_indexes = [0] }}
+        groups = [{{ {eu} }}, {{ {ap} }}]
+        links = [
+            {{ between = ['eu', 'eu'], rtt_ms = 2 }},
+            {{ between = ['ap', 'ap'], rtt_ms = 2 }},
+            {{ between = ['eu', 'ap'], rtt_ms = 227 }},
+        ]
+        hosts = [{{ tunnel = true }}, {{ {selector}, steal_percent = {{ min = 70, max = 70 }} }}]"
+    );
+    assert_on_time(Rule::MissedDeadline, 1..=16, &scenario);
+}
+
+#[test]
+#[should_panic(expected = "a block is late with seed")]
+fn receiver_with_much_steal_time_meets_the_deadline() {
+    assert_on_time_with_steal_time("nodes.indexes = [17]");
+}
+
+#[test]
+#[should_panic(expected = "a block is late with seed")]
+fn producer_with_much_steal_time_meets_the_deadline() {
+    assert_on_time_with_steal_time("producers = true");
+}
+
+/// The policer alone needs 1,070 ms for a block.
+#[test]
+#[should_panic(expected = "a block is late with seed")]
+fn first_blocks_behind_a_policer_meet_the_deadline() {
+    let (eu, us) = (format_group("eu", 1, 1000), format_group("us", 12, 1000));
+    let scenario = format!(
+        "chain = {{ block_count = 2, witness_kib = [61440], producer_indexes = [0] }}
+        groups = [{{ {eu} }}, {{ {us} }}]
+        links = [{{ between = ['eu', 'us'], rtt_ms = 227 }}, {{ between = ['us', 'us'], rtt_ms = 2 }}]
+        faults = [{{ kind = 'police_uplink', mbit = 500, at_ms = -100, nodes = {{ fraction = 1.0, region = 'eu' }} }}]"
+    );
+    assert_on_time(Rule::MissedDeadline, 1..=100, &scenario);
+}
+
+/// `attacks/neighbors-trickle-late` with a quarter of the nodes, and a tenth of the bytes and rates.
+#[test]
+#[should_panic(expected = "a block is late with seed")]
+fn block_meets_the_deadline_if_the_producers_peers_trickle_its_last_chunks() {
+    let (ap, eu) = (format_group("ap", 25, 100), format_group("eu", 225, 100));
+    let scenario = format!(
+        "chain = {{ block_count = 1, witness_kib = [6144], producer_indexes = [0] }}
+        groups = [{{ {ap} }}, {{ {eu} }}]
+        links = [
+            {{ between = ['eu', 'eu'], rtt_ms = 2 }},
+            {{ between = ['ap', 'ap'], rtt_ms = 2 }},
+            {{ between = ['eu', 'ap'], rtt_ms = 227 }},
+        ]
+        adversaries = [{{ kind = 'trickle', mbit = 0.1, at_ms = 400, nodes = {{ fraction = 0.2, select = 'producer_neighbors' }} }}]"
+    );
+    assert_on_time(Rule::MissedDeadline, 3..=26, &scenario);
+}
+
+/// The gateway's upstream peers are the producer and node 1, which is cut off. The producer repeats the
+/// chunks of its nearest recipients, which fail in mid-block, before it serves an observer.
+#[test]
+#[should_panic(expected = "a block is late with seed")]
+fn gateway_whose_only_upstream_peer_produces_meets_its_bound() {
+    let [ap, us, eu, followers] = [("ap", 2), ("us", 23), ("eu", 95), ("ap", 3)]
+        .map(|(region, node_count)| format_group(region, node_count, 100));
+    let recipient_indexes = Vec::from_iter(2..25);
+    let scenario = format!(
+        "chain = {{ block_count = 1, witness_kib = [6144], producer_indexes = [0] }}
+        groups = [{{ {ap} }}, {{ {us} }}, {{ {eu} }}, {{ {followers}, follower_group = 'a' }}]
+        follower_groups = [{{ name = 'a', gateway_count = 1, upstream_peer_count = 2 }}]
+        links = [
+            {{ between = ['ap', 'us'], rtt_ms = 108 }},
+            {{ between = ['us', 'eu'], rtt_ms = 153 }},
+            {{ between = ['eu', 'ap'], rtt_ms = 227 }},
+        ]
+        faults = [
+            {{ kind = 'partition', at_ms = -100, nodes.indexes = [1] }},
+            {{ kind = 'partition', at_ms = 100, nodes.indexes = {recipient_indexes:?} }},
+        ]"
+    );
+    assert_on_time(Rule::LateGateway, 1..=4, &scenario);
+}
