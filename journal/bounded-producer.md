@@ -105,7 +105,7 @@ The misses:
 
 - **The sample is no longer twice the faulty fifth** above 240 nodes. Safety of the deadline rests on a secret choice, and on dials. Peers that learn all of the producer's connections, and all begin to lie within about
   20 ms of its last first copy, are not noticed. Nor are peers that fake a plausible spread together. The receivers then dial the producer after 520 ms. The first case was not simulated.
-- **A false spread takes 9.3 and 15.9 s.** That is `attacks/neighbors-withhold` with a patched adversary, which offers every index up to the highest that it was given, and all once that is among the last 48. The liars need no channel
+- **A false spread takes 9.3 and 15.9 s.** That is `attacks/neighbors-withhold` with a patched adversary, which offers every index up to the highest that it was given, and all once that is among the last 48. Without the latter, the blocks take 11.0 and 13.2 s. The liars need no channel
   between them, because the producer scatters in order. The scatter ends, the stalled receivers pull from the producer, and it uploads 16 copies. The expected failure is
   `new_connections_take_over_if_every_recipient_reports_a_false_spread` in `crates/transfer/src/scatter/tests.rs`. Two remedies were considered, and neither was built:
   - Asking a few fresh nodes for their offers during each scatter would notice it in time, and changes the traffic of every honest block.

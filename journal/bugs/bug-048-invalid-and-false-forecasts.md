@@ -31,6 +31,7 @@ A first attempt allowed 12 KiB/s. It suspended links 52 times in 28 blocks, and 
 **Withheld witnesses.** Their forecasts were not charged. Honest peers send them too and can supply no chunk, so a faulty producer could otherwise suspend every link before
 the next turn. They are now charged 10 s after the last one, or at once while 1 MiB of a sender's is pending. The wasted budget pays alone until 40% of it is used, and only then does the
 forecast budget count. Honest peers sent at most 42 KB for each withheld block of 60 MiB, and 111 KB if 95% of it was served (200 nodes of degree 6, simulated). A minute at 94 KB/s suspends no link.
+With four real processes and 30 withheld blocks, a peer sent 11.5 MB of forecasts to a relay, which charged nothing. With the fix it counted 1.6 MB as useless.
 
 Rejected: lifting a suspension at the next complete witness. A producer that alternates complete and withheld witnesses would keep half of the leak.
 

@@ -20,3 +20,5 @@ while finality follows the chain.
 
 **Since 0.5.0.** With [Catch-up by segment](../catch-up-by-segment.md), only a page with 256 signatures extends the wait, and the expected failure passes. The delay is a quarter, and live turns do not wait for it.
 It still grows with the history: `peer_that_replays_a_longer_history_delays_readiness_by_at_most_the_paging_timeout` is expected to fail.
+
+The replayed pages are [granted](../floods.md#useful-granted-or-charged): about 185 bytes for each unfinalized block and start. Reconnects did not renew that.
