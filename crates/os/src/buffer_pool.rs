@@ -47,14 +47,20 @@ impl PoolShare {
         let upload_bytes =
             if is_producer { UPLOAD_BYTES_MAX.min(memory_cache_bytes / 4) } else { 0 };
         let slot_count = (memory_cache_bytes + upload_bytes).div_ceil(CHUNK_LEN);
+        let mut pool = POOL.lock();
         SHARED_SLOT_COUNT.fetch_add(slot_count, Ordering::Relaxed);
+        pool.removes_empty_slabs = false;
         Self { slot_count }
     }
 }
 
 impl Drop for PoolShare {
     fn drop(&mut self) {
-        SHARED_SLOT_COUNT.fetch_sub(self.slot_count, Ordering::Relaxed);
+        let mut pool = POOL.lock();
+        // After the last share, no thread runs `maintain_pool` for the buffers that outlive it.
+        pool.removes_empty_slabs =
+            SHARED_SLOT_COUNT.fetch_sub(self.slot_count, Ordering::Relaxed) == self.slot_count;
+        drop(pool);
         release_excess(u64::MAX);
     }
 }
@@ -128,7 +134,9 @@ impl Buffer {
 
 impl Drop for Slot {
     fn drop(&mut self) {
-        POOL.lock().return_slot(std::mem::take(&mut self.memory));
+        let empty_slab = POOL.lock().return_slot(std::mem::take(&mut self.memory));
+        // The lock is released first.
+        drop(empty_slab);
     }
 }
 

@@ -59,11 +59,18 @@ pub(crate) struct Slabs {
     /// The slabs that have a free slot.
     available_ids: BTreeSet<u64>,
     take_count: u64,
+    /// Makes [`Self::return_slot`] remove a slab that becomes empty.
+    pub(crate) removes_empty_slabs: bool,
 }
 
 impl Slabs {
     pub(crate) const fn new() -> Self {
-        Self { slabs: BTreeMap::new(), available_ids: BTreeSet::new(), take_count: 0 }
+        Self {
+            slabs: BTreeMap::new(),
+            available_ids: BTreeSet::new(),
+            take_count: 0,
+            removes_empty_slabs: false,
+        }
     }
 
     pub(crate) fn count_slots(&self) -> usize {
@@ -95,9 +102,19 @@ impl Slabs {
         SlotMemory { bytes, slab_id }
     }
 
-    pub(crate) fn return_slot(&mut self, SlotMemory { bytes, slab_id }: SlotMemory) {
-        self.slabs.get_mut(&slab_id).expect("a slab in use is mapped").free_slots.push(bytes);
+    /// Returns the slot's slab if it was removed.
+    pub(crate) fn return_slot(
+        &mut self,
+        SlotMemory { bytes, slab_id }: SlotMemory,
+    ) -> Option<Slab> {
+        let slab = self.slabs.get_mut(&slab_id).expect("a slab in use is mapped");
+        slab.free_slots.push(bytes);
+        if self.removes_empty_slabs && slab.free_slots.len() == SLOTS_PER_SLAB {
+            self.available_ids.remove(&slab_id);
+            return self.slabs.remove(&slab_id);
+        }
         self.available_ids.insert(slab_id);
+        None
     }
 
     /// Removes the empty slabs that were not used after `take_count`, as long as at least
@@ -126,7 +143,7 @@ mod tests {
     }
 
     fn return_slots(slabs: &mut Slabs, slots: impl IntoIterator<Item = SlotMemory>) {
-        slots.into_iter().for_each(|slot| slabs.return_slot(slot));
+        slots.into_iter().for_each(|slot| assert!(slabs.return_slot(slot).is_none()));
     }
 
     #[test]
