@@ -3,17 +3,18 @@
 //! Sampling is periodic, because a sample that a block's arrival triggers would itself wait for a core.
 
 use std::collections::VecDeque;
-use std::fs;
+use std::fs::File;
 use std::ops::RangeInclusive;
-use std::path::Path;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use procfs::process::Process;
-use procfs::{CurrentSI, KernelStats};
+use procfs::process::Schedstat;
+use procfs::{CurrentSI, FromRead, KernelStats};
 use rustix::time::{ClockId, clock_gettime};
 use witness_os::threads::{ThreadGroup, spawn_thread};
+use witness_primitives::SECOND_US;
 use witness_protocol::{HostUsage, Timestamp};
 
 use crate::cgroups::{list_cgroup_directories, read_cpu_quota};
@@ -22,6 +23,8 @@ use crate::engine_handle::Clock;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// 512 s, for which timelines are kept at least.
 const SAMPLES_MAX: usize = 5120;
+/// Every value that is sampled lies within the first few hundred bytes of its file.
+const READ_BYTES_MAX: usize = 1024;
 
 /// Totals since the start, oldest first.
 #[derive(Default)]
@@ -30,16 +33,14 @@ pub(crate) struct HostSamples(Mutex<VecDeque<(Timestamp, HostUsage)>>);
 impl HostSamples {
     /// Samples until the group of the calling thread stops. That thread is the event loop that is measured.
     pub(crate) fn start_sampling(self: &Arc<Self>, clock: Clock) -> std::io::Result<()> {
-        let (samples, thread_path) = (self.clone(), fs::canonicalize("/proc/thread-self"));
+        let Some(files) = UsageFiles::open() else {
+            tracing::debug!("/proc is not readable, so timelines have no host usage");
+            return Ok(());
+        };
+        let samples = self.clone();
         let sample_periodically = move || {
-            let Some(event_loop) = thread_path.ok().and_then(|it| Process::new_with_root(it).ok())
-            else {
-                return tracing::debug!("/proc is not readable, so timelines have no host usage");
-            };
-            let mut cgroups = list_cgroup_directories("cpu").into_iter().flatten();
-            let cgroup = cgroups.find(|directory| read_cpu_quota(directory).is_some());
             loop {
-                if let Some(totals) = read_totals(&event_loop, cgroup.as_deref()) {
+                if let Some(totals) = files.read_totals() {
                     samples.add_sample(clock.get_time(), totals);
                 }
                 if !ThreadGroup::get_current().sleep_unless_stopping(SAMPLE_INTERVAL) {
@@ -77,20 +78,58 @@ impl HostSamples {
     }
 }
 
-fn read_totals(event_loop: &Process, cgroup: Option<&Path>) -> Option<HostUsage> {
-    let kernel = KernelStats::current().ok()?;
-    // A kernel without CONFIG_SCHED_INFO has no such file.
-    let schedstat = event_loop.schedstat().ok();
-    let cpu_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).ok()?;
-    let cpu_stat = cgroup.and_then(|path| fs::read_to_string(path.join("cpu.stat")).ok());
-    Some(HostUsage {
-        duration_us: 0,
-        cpu_us: cpu_time.as_micros() as u64,
-        loop_cpu_us: schedstat.as_ref().map(|it| it.sum_exec_runtime / 1000),
-        run_queue_us: schedstat.as_ref().map(|it| it.run_delay / 1000),
-        steal_us: kernel.total.steal_ms()? * 1000 / kernel.cpu_time.len().max(1) as u64,
-        throttled_us: cpu_stat.as_deref().and_then(parse_throttled_us),
-    })
+/// The kernel's accounting files. They stay open, so that a sample costs one system call for each.
+struct UsageFiles {
+    kernel_stat: File,
+    core_count: u64,
+    /// A kernel without CONFIG_SCHED_INFO has no such file.
+    loop_schedstat: Option<File>,
+    cgroup_stat: Option<File>,
+}
+
+impl UsageFiles {
+    /// The calling thread is the event loop that is measured.
+    fn open() -> Option<Self> {
+        let mut cgroups = list_cgroup_directories("cpu").into_iter().flatten();
+        let cgroup = cgroups.find(|directory| read_cpu_quota(directory).is_some());
+        Some(Self {
+            kernel_stat: File::open("/proc/stat").ok()?,
+            core_count: KernelStats::current().ok()?.cpu_time.len().max(1) as u64,
+            loop_schedstat: File::open("/proc/thread-self/schedstat").ok(),
+            cgroup_stat: cgroup.and_then(|path| File::open(path.join("cpu.stat")).ok()),
+        })
+    }
+
+    fn read_totals(&self) -> Option<HostUsage> {
+        let steal_ticks = parse_file(&self.kernel_stat, parse_steal_ticks)?;
+        let schedstat = self.loop_schedstat.as_ref();
+        let schedstat = schedstat
+            .and_then(|it| parse_file(it, |text| Schedstat::from_read(text.as_bytes()).ok()));
+        let cpu_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).ok()?;
+        Some(HostUsage {
+            duration_us: 0,
+            cpu_us: cpu_time.as_micros() as u64,
+            loop_cpu_us: schedstat.as_ref().map(|it| it.sum_exec_runtime / 1000),
+            run_queue_us: schedstat.as_ref().map(|it| it.run_delay / 1000),
+            steal_us: steal_ticks * (SECOND_US / procfs::ticks_per_second()) / self.core_count,
+            throttled_us: self
+                .cgroup_stat
+                .as_ref()
+                .and_then(|it| parse_file(it, parse_throttled_us)),
+        })
+    }
+}
+
+/// Parses the first `READ_BYTES_MAX` bytes. The kernel generates the file anew for a read at offset 0.
+fn parse_file<T>(file: &File, parse: impl FnOnce(&str) -> Option<T>) -> Option<T> {
+    let mut buffer = [0; READ_BYTES_MAX];
+    let len = file.read_at(&mut buffer, 0).ok()?;
+    parse(str::from_utf8(&buffer[..len]).ok()?)
+}
+
+/// Reads the sum of all cores, in the first line of `/proc/stat`. `KernelStats` would parse every line.
+fn parse_steal_ticks(kernel_stat: &str) -> Option<u64> {
+    kernel_stat.lines().next()?.split_ascii_whitespace().nth(8)?.parse().ok()
 }
 
 /// Reads the `cpu.stat` of either version. Version 1 counts nanoseconds.
@@ -116,6 +155,28 @@ mod tests {
         assert_eq!(measure(150..=250), Some((200, 80_000)));
         assert_eq!(measure(350..=Timestamp::MAX), Some((100, 70_000)));
         assert_eq!([measure(50..=250), measure(450..=460)], [None, None]);
+    }
+
+    #[test]
+    fn open_files_give_current_totals_of_the_thread_that_opened_them() {
+        let read_thread_us = || {
+            Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap().as_micros() as u64
+        };
+        let read_steal_us = || {
+            let kernel = KernelStats::current().unwrap();
+            kernel.total.steal_ms().unwrap() * 1000 / kernel.cpu_time.len() as u64
+        };
+        let files = UsageFiles::open().unwrap();
+        for expected_us in [20_000, 40_000] {
+            while read_thread_us() < expected_us {}
+            let steal_us_min = read_steal_us();
+            let totals =
+                std::thread::scope(|it| it.spawn(|| files.read_totals()).join().unwrap().unwrap());
+            assert!((steal_us_min..=read_steal_us()).contains(&totals.steal_us), "{totals:?}");
+            assert!(totals.loop_cpu_us.is_none_or(|it| it >= expected_us), "{totals:?}");
+            assert_eq!(totals.loop_cpu_us.is_some(), files.loop_schedstat.is_some());
+        }
+        assert_eq!(parse_steal_ticks("cpu  1 2 3 4 5 6 7 8 9 10\ncpu0 1"), Some(8));
     }
 
     #[test]
