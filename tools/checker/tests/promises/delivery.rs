@@ -297,3 +297,16 @@ fn publish_call_of_a_running_producer_must_succeed() {
     fixture.add_record(2100, 0, Event::PublishFinished { block: 1, error: Some("503".into()) });
     fixture.assert_rules(&[Rule::FailedPublish]);
 }
+
+#[test]
+fn flooder_may_be_refused_only_at_the_height_that_it_has_flooded() {
+    let flood = build_producer_fault("flood_commitments", "count = 30");
+    for (reorg, expected) in
+        [("[[reorgs]]\nblock_index = 2\ndepth = 1", &[][..]), ("", &[Rule::FailedPublish])]
+    {
+        let mut fixture = Fixture::new(&format!("{flood}{reorg}"));
+        let error = Some("too_many_blocks".into());
+        fixture.add_record(4100, 0, Event::PublishFinished { block: 2, error });
+        fixture.assert_rules(expected);
+    }
+}
