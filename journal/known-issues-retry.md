@@ -21,6 +21,8 @@ Each test is an expected failure: it asserts the promised behavior. A scenario f
 | The producer's peers trickle | `block_meets_the_deadline_if_the_producers_peers_trickle_its_last_chunks` | 1,620. With 1,000 nodes and five seeds: 1,362, 1,371, 1,385, 1,449 and 1,644 |
 | A receiver's steal time | `receiver_with_much_steal_time_meets_the_deadline` | At 70%, 3 of 12 blocks are late, up to 1,641; at 55%, one |
 | A producer's steal time | `producer_with_much_steal_time_meets_the_deadline` | At 70%, 4 of 12, up to 2,603; at 55%, none |
+| A producer that has just restarted | `slow_producer_that_fetches_missed_witnesses_meets_the_deadline` | 1,753 to 1,951 with three seeds, against 876 to 1,110 without the restart |
+| 76, a region that returns | `small_region_that_was_cut_off_meets_the_deadline_with_a_block_every_second` | Five of six seeds are late, up to 1,700. Corpus case 960004: 1,657 |
 | 76, meshes and sentries | `mesh/packet-loss`; `ring_of_long_paths_meets_the_deadline_while_one_node_is_paused`, `private_nodes_meet_the_deadline_after_the_busiest_sentries_crash`, `sentries_meet_the_deadline_with_each_core_count` | 1,507; 1,567, 1,652, 1,622. Sweep seed 9201241, with throttled links: 10,201 |
 | 76, a former offender | `nodes_behind_a_former_offender_meet_the_deadline` | 6,801 |
 | 76, a producer's restart | `failures/producer-restart` | 1,670 |
@@ -42,7 +44,7 @@ Each test is an expected failure: it asserts the promised behavior. A scenario f
 **Bug 232.** 120 random networks had 4 to 9 nodes in a line, a ring or with sentries, round trips of 10 to 100, and witnesses of 6 to 12 MiB. With a cache of 1 or 16 MiB, 7 of 80 bursts of six were late, up to 2.5 s.
 So were 18 of 40 runs with 30 blocks 100 to 400 apart and one fault, up to 26 s. With the default cache, 1 and 2 of those were late, up to 1.9 s. The networks differ from those of the bug's entry, so this shows no trend.
 
-**The sweep.** Of 1,000 seeds from 9400000, 12 had a late block: 42 of 32,613 blocks. With the default congestion control and no throttle, the worst first violation took 1,896. Seed 9400877 had a refused publish.
+**The sweep.** Of 1,000 seeds from 9400000, 12 had a late block: 42 of 32,613 blocks. With the default congestion control and no throttle, the worst first violation took 1,896. The checker also reported a refused publish with seed 9400877, wrongly: after a rollback, the producer had returned to a height that its own flood had filled. It now permits that refusal.
 
 ## Rows that were deleted
 

@@ -107,3 +107,44 @@ fn gateway_whose_only_upstream_peer_produces_meets_its_bound() {
     );
     assert_on_time(Rule::LateGateway, 1..=4, &scenario);
 }
+
+/// Node 0 has cores of half the speed. It misses four blocks, and restarts 2.2 s before its own.
+#[test]
+#[should_panic(expected = "a block is late with seed")]
+fn slow_producer_that_fetches_missed_witnesses_meets_the_deadline() {
+    let [uk, eu, ap] = [("uk", 1), ("eu", 6), ("ap", 3)]
+        .map(|(region, node_count)| format_group(region, node_count, 1000));
+    let scenario = format!(
+        "chain = {{ block_count = 6, rotation_block_count = 5, witness_kib = [61440], producer_indexes = [1, 0] }}
+        groups = [{{ {uk} }}, {{ {eu} }}, {{ {ap} }}]
+        hosts = [{{ tunnel = true }}, {{ producers = true, cpu_speed = 0.5 }}]
+        links = [
+            {{ between = ['eu', 'eu'], rtt_ms = 2 }},
+            {{ between = ['ap', 'ap'], rtt_ms = 2 }},
+            {{ between = ['eu', 'ap'], rtt_ms = 227 }},
+            {{ between = ['uk', 'ap'], rtt_ms = 215 }},
+            {{ between = ['uk', 'eu'], rtt_ms = 18 }},
+        ]"
+    );
+    crate::check_scenario(&scenario);
+    let fault = "kind = 'crash', at_ms = 100, duration_ms = 7700, nodes = { fraction = 1.0, region = 'uk' }";
+    assert_on_time(Rule::MissedDeadline, 1..=4, &format!("{scenario}\nfaults = [{{ {fault} }}]"));
+}
+
+/// Case 960004 of the corpus family `every-second`, with a quarter of the nodes, and a tenth of the bytes and rates.
+#[test]
+#[should_panic(expected = "a block is late with seed")]
+fn small_region_that_was_cut_off_meets_the_deadline_with_a_block_every_second() {
+    let (eu, ap) = (format_group("eu", 45, 100), format_group("ap", 5, 100));
+    let scenario = format!(
+        "chain = {{ block_count = 6, block_interval_ms = 1000, witness_kib = [6144], producer_indexes = [0] }}
+        groups = [{{ {eu} }}, {{ {ap} }}]
+        links = [
+            {{ between = ['eu', 'eu'], rtt_ms = 2 }},
+            {{ between = ['ap', 'ap'], rtt_ms = 2 }},
+            {{ between = ['eu', 'ap'], rtt_ms = 227 }},
+        ]
+        faults = [{{ kind = 'partition_outbound', at_ms = 488, duration_ms = 1798, nodes = {{ fraction = 1.0, region = 'ap' }} }}]"
+    );
+    assert_on_time(Rule::MissedDeadline, 1..=6, &scenario);
+}
