@@ -4,7 +4,7 @@
 The last node of each late block was a virtual machine that lost 62 to 75% of its time to steal time. On the same hosts 0.4.0 had 29 of 30 late, and the bare relay, without faults, 17 of 24.
 **800 hosts were not run:** the provider refused more than 500.
 
-**The questions.** The customer has 800 validators. The only run of that size, [on 1,000 hosts](host-series.md#1000-hosts), had 8 of 12 blocks late, with a design that has since been replaced.
+**The questions.** The customer has 800 validators. The only run of that size in six regions, [on 1,000 hosts](host-series.md#1000-hosts), had 8 of 12 blocks late, with a design that has since been replaced.
 
 1. With a fifth failing and returning, is any block late? If so, is the cause the producer, the roster's size, or single hosts?
 2. How do 0.4.0 and the bare relay do on the same hosts, in alternating runs?
@@ -16,7 +16,7 @@ The last node of each late block was a virtual machine that lost 62 to 75% of it
 
 **Method.** Virtual machines with 2 cores and 1 Gbit/s in six regions, an MTU of 60,000, and tunnels that use the same cores. Their processors differ by up to a factor of two.
 `71514a9d` with fat LTO, and `scenarios/targets/hosts-500*.toml`: 60 MiB every 2 s, and a new producer every second block. Each row is one run, in this order, and no run was discarded.
-Times are ms, and CPU and steal times are per block at the mean host. Every witness arrived and verified, and no honest peer was penalized.
+Times are ms, a median is the upper one, and CPU and steal times are per block at the mean host. Every witness arrived and verified, and no honest peer was penalized.
 [`hosts-500-reads.csv.xz`](hosts-500-reads.csv.xz) has every read of the new code with its timeline, on each host's own clock.
 
 | Run | Median | Worst | 2/3 of nodes | Late blocks | Late reads | Relay CPU | Host CPU | Steal | Download |
@@ -144,7 +144,7 @@ Host 0 had two or three reads, where that gains a tenth at most. Under a backlog
 1. Yes. Single hosts make blocks late, as receivers or as producers. Nine tenths of the nodes finish within 1.6 times the floor.
 2. With faults, the last node's median is 0.56 to 0.86 of 0.4.0's. Without, it is 0.83 to 0.94 of the bare relay's.
 3. 20 MiB was on time in its one run. 40 MiB had four late reads of 8,780, all at hosts with over 60% steal time.
-4. Yes: without faults, the median is a quarter of gossipsub's and half of libtorrent's.
+4. Yes: without faults, the median is about a third of gossipsub's, whose four blocks took 2,973 to 7,228, and half of libtorrent's.
 5. Not measurably. Two thirds of 1,000 relays finish after 969, as 500 do after 949 to 954 with the same bytes for each host, and the producer receives 554 frames for 30 MiB, against 730 to 836 for 60.
    The late reads are at the same starved hosts, which then run two relays. That is no run on 800 hosts: those would have more such hosts.
 
