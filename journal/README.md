@@ -52,6 +52,7 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [signer](signer.md) | One owner of the signing record; secp256k1 without a new layout |
 | [client-session](client-session.md) | A client keeps one view with an epoch, and names the relay process in each request |
 | [signing-record](signing-record.md) | A key without its record signs nothing; import and export replace the search |
+| [disk-reserve](disk-reserve.md) | Disk space is a cap, one preallocated reserve, and eviction after a failed write |
 | [durability](durability.md), [disks](disks.md) | Nothing confirmed is lost; each node stores a share of the witnesses |
 | [hosts-as-they-are](hosts-as-they-are.md) | Logs, name resolution, signals and clocks |
 | [corpus](corpus.md) | Generated scenarios replace tuning on named ones |

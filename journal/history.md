@@ -73,7 +73,6 @@ the pages of the load. Without those reports, and with `malloc_trim`, it takes 2
 - A stored header has no epoch, so after any rollback a range needs `headers` for its final heights. Before that rule, it returned the abandoned branch at a relay that had missed the rollback.
 - A new relay that reads 64,000 witnesses in one call peaks at 541 MiB, and at 471 in four. After the first 16,000 it counts about 40 bytes of its peers' frames as useless
   for each witness. Neither has been traced.
-- Disk space still has the probes of `disk_quota.rs`. A preallocated reserve and eviction after a failed write cannot give the early warning under a quota that `statvfs` omits.
 - A joining node reaches 131,072 heights back, the size of the commitment store, and a schedule holds 65,536 turns. An archive keeps all its commitments in memory, 1.6 KiB each.
 - One connection carries about 40 MB/s at a round trip of 100 ms, the limit of its socket buffer, and 64 small witnesses per round trip.
 - No range has run between hosts.

@@ -27,8 +27,6 @@ A publish is still signed and not stored if another process takes the space betw
 publishes of 60 MiB took up to 5.4 s instead of 0.2 s (40 blocks, tmpfs, a busy machine), more with each block. The probe cannot run beside a
 publish either: at the quota it takes the space of a witness that is already signed. Without `quotactl`, only occupying bytes shows that they fit.
 
-**Open.** So without `fallocate`, no warning precedes the quota. The first refusal is unsigned, and raises an alert.
-`warns_of_a_quota_without_fallocate` is the expected failure.
+**Second fix.** So without `fallocate`, no warning preceded the quota. [A reserve](../disk-reserve.md), which keeps its bytes, has since replaced the probes.
 
-**Tests.** `reserves_no_space_after_pinned_bodies_have_filled_a_quota` in `crates/relay/src/storage/body_cache.rs`, and the tests in
-`crates/relay/src/storage/disk_quota.rs`. The original case passes with the preloaded library, and so does one with a btrfs quota group.
+**Tests.** `warns_at_half_of_a_quota_and_refuses_unsigned_at_its_end_until_finality` in `crates/relay/tests/node/disk_quotas.rs`, and `tests/test_full_disks.py`.

@@ -123,12 +123,13 @@ impl Index {
 
     /// Includes each reserved body once.
     pub fn get_pinned_bytes(&self) -> u64 {
-        self.pinned_bytes + self.get_unwritten_bytes()
+        self.pinned_bytes + self.sum_unwritten_bytes(None)
     }
 
-    /// Returns the size of the reserved bodies that are not yet pinned.
-    pub fn get_unwritten_bytes(&self) -> u64 {
-        let unwritten = self.reservations.iter().copied().filter(|(id, _)| !self.is_pinned(*id));
+    /// Returns the size of the reserved bodies that are not yet pinned, other than `skipped_id`.
+    pub fn sum_unwritten_bytes(&self, skipped_id: Option<CommitmentId>) -> u64 {
+        let unwritten = (self.reservations.iter().copied())
+            .filter(|(id, _)| !self.is_pinned(*id) && Some(*id) != skipped_id);
         BTreeMap::from_iter(unwritten).values().sum()
     }
 
@@ -248,10 +249,6 @@ impl Index {
 
     pub fn count_evictable(&self) -> usize {
         self.evictable.len()
-    }
-
-    pub fn can_evict(&self) -> bool {
-        !self.evictable.is_empty()
     }
 
     /// Returns the copy that is now redundant: the older one, unless that one is pinned and `entry` is

@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex};
 use tracing::{debug, warn};
 use witness_commitment::{Announcement, Commitment, CommitmentId, VerifiedChunk};
-use witness_os::files::{DISK_ADVICE, is_out_of_space};
+use witness_os::files::DISK_ADVICE;
 
-use crate::body_cache::{CacheError, SpaceReservation};
 use crate::body_index::Entry;
+use crate::eviction::CacheError;
 use crate::repair_queue::RepairQueue;
 use crate::{BodyCache, BodyHost, BodySource, READ_RETRY_DELAY, is_transient_error};
 
@@ -26,7 +26,8 @@ const QUEUED_BYTES_MAX: u64 = 128 << 20;
 /// So only the disk's own speed can take the queue to `QUEUED_BYTES_MAX`.
 const BACKLOG_BYTES: u64 = QUEUED_BYTES_MAX / 4;
 
-/// How often the writer looks for pinned bodies whose files were removed or truncated.
+/// How often the writer looks for pinned bodies whose files were removed or truncated, and updates the
+/// reserve.
 const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 struct Write {
@@ -65,9 +66,7 @@ pub struct BodyQueue {
     reader_has_work: Condvar,
     last_error: Mutex<Option<String>>,
     /// The latest publish, if it was refused before its signature.
-    refused_publish: Mutex<Option<Commitment>>,
-    /// The latest publish, if another error than a lack of space has refused it and has not ended.
-    unwritable_publish: Mutex<Option<Commitment>>,
+    pub(crate) refused_publish: Mutex<Option<Commitment>>,
     has_logged_space_warning: AtomicBool,
 }
 
@@ -85,7 +84,6 @@ impl BodyQueue {
             reader_has_work: Condvar::new(),
             last_error: Mutex::new(None),
             refused_publish: Mutex::new(None),
-            unwritable_publish: Mutex::new(None),
             has_logged_space_warning: AtomicBool::new(false),
         }
     }
@@ -192,128 +190,26 @@ impl BodyQueue {
         self.last_error.lock().clone()
     }
 
-    /// Fails if an own body could not be written, or not be kept until it is final.
-    pub fn reserve_space(
-        &self,
-        commitment: &Commitment,
-        source: BodySource,
-    ) -> Result<SpaceReservation, String> {
-        self.update_finality();
-        let report_loss = |id| self.host.report_lost_body(id);
-        let record_error = |error| self.record_write_error(commitment, &error);
-        let record_fault = |error| {
-            if source == BodySource::Publish {
-                *self.unwritable_publish.lock() = Some(*commitment);
-            }
-            record_error(error)
-        };
-        self.restore_directory().map_err(record_fault)?;
-        // Until the reservation exists, so that the next probe includes it.
-        let _probe_guard = self.cache.quota.probe_lock.lock();
-        let mut probe_result = match self.cache.probe_write(commitment, source, report_loss) {
-            Err(error) if !is_out_of_space(&error) => return Err(record_fault(error)),
-            result => result,
-        };
-        let mut reservation = self.cache.reserve_space(commitment).or_else(|_| {
-            self.report_missing_files();
-            self.cache.reserve_space(commitment)
-        });
-        // Only the publish of a new block shows which branch the chain follows.
-        if reservation.is_err()
-            && source == BodySource::Publish
-            && self.host.find_announcement(&commitment.compute_id()).is_none()
-        {
-            let mut abandoned_ids = self.cache.list_abandoned_ids(commitment.height);
-            while reservation.is_err()
-                && self.cache.unpin_last_body(&mut abandoned_ids, commitment.witness_len)
-            {
-                reservation = self.cache.reserve_space(commitment);
-            }
-            if reservation.is_ok() && probe_result.is_err() {
-                probe_result = self.cache.probe_write(commitment, source, report_loss);
-            }
-        }
-        if source == BodySource::Publish {
-            *self.unwritable_publish.lock() = None;
-            *self.refused_publish.lock() =
-                (probe_result.is_err() || reservation.is_err()).then_some(*commitment);
-        }
-        probe_result.map_err(record_error)?;
-        reservation.map_err(|space| {
-            if source == BodySource::Publish {
-                self.host.record_storage_error();
-            }
-            format!("no space for the witness: {space}")
-        })
-    }
-
-    /// Returns true if the latest publish was refused, and its witness still does not fit. It must be
-    /// for `next_height` or the chain's tip, because a later witness may be smaller.
-    pub fn lacks_space_for_publish(&self, next_height: u64) -> bool {
-        let Some(refused) = *self.refused_publish.lock() else { return false };
-        self.update_finality();
-        refused.height.saturating_add(1) >= next_height && !self.cache.has_room(refused.witness_len)
-    }
-
-    /// Returns true if the directory has rejected the latest publish, and every probe since.
-    pub fn has_publish_write_error(&self) -> bool {
-        self.unwritable_publish.lock().is_some()
-    }
-
-    /// Probes the disk for the latest refused publish, so that readiness returns without another one.
-    pub fn recheck_refused_publish(&self, next_height: u64) {
-        let unwritable = *self.unwritable_publish.lock();
-        if let Some(commitment) = unwritable
-            && self.restore_directory().is_ok()
-            && self.cache.is_writable()
-        {
-            self.unwritable_publish.lock().take_if(|latest| *latest == commitment);
-        }
-        let refused = *self.refused_publish.lock();
-        if let Some(commitment) = refused.filter(|_| self.lacks_space_for_publish(next_height)) {
-            self.cache.recheck_quota_for_publish(commitment.witness_len);
-        }
-    }
-
-    fn restore_directory(&self) -> io::Result<()> {
+    pub(crate) fn restore_directory(&self) -> io::Result<()> {
         if self.cache.restore_directory()? {
             self.report_missing_files();
         }
         Ok(())
     }
 
-    fn report_missing_files(&self) {
+    /// Returns false if no file is missing.
+    pub(crate) fn report_missing_files(&self) -> bool {
         let ids = self.cache.remove_missing_entries();
         ids.iter().for_each(|id| self.host.report_lost_body(*id));
-        self.queue_repairs(ids, Duration::ZERO);
-    }
-
-    /// Evicts bodies after a write to the commitment store has found the disk or a quota full.
-    pub fn release_quota(&self) {
-        if self.cache.is_on_parent_device() {
-            self.update_finality();
-            let report_loss = |id| self.host.report_lost_body(id);
-            // Without the store, not even the rollback that has pinned them becomes durable.
-            if !self.cache.lower_observed_limit(None, report_loss)
-                && self.cache.index.lock().unpin_formerly_final_entry()
-            {
-                self.cache.lower_observed_limit(None, report_loss);
-            }
-        }
+        self.queue_repairs(ids.iter().copied(), Duration::ZERO);
+        !ids.is_empty()
     }
 
     /// Logs and counts `error`, and returns the warning that `status` now shows.
-    fn record_write_error(&self, commitment: &Commitment, error: &io::Error) -> String {
+    pub(crate) fn record_write_error(&self, commitment: &Commitment, error: &io::Error) -> String {
         warn!(height = commitment.height, %error, "cannot store a witness");
         self.host.record_storage_error();
         self.last_error.lock().insert(describe_write_error(error)).clone()
-    }
-
-    /// Returns a warning long before own bodies that are not final fill their space.
-    pub fn get_space_warning(&self) -> Option<String> {
-        self.update_finality();
-        let space = self.cache.check_unfinalized_space();
-        space.map(|space| format!("{space}; publishing is refused at the limit"))
     }
 
     /// Stores a body on the calling thread, and reports the result and the evictions to the core.
@@ -333,10 +229,6 @@ impl BodyQueue {
             }
             self.cache.store_body(commitment, chunks, announcement, source, report_loss)
         });
-        let warning = self.get_space_warning();
-        if !self.has_logged_space_warning.swap(warning.is_some(), Ordering::Relaxed) {
-            warning.inspect(|warning| warn!("{warning}"));
-        }
         let id = commitment.compute_id();
         match &result {
             Ok(()) => *self.last_error.lock() = None,
@@ -346,6 +238,9 @@ impl BodyQueue {
         match self.cache.has_body(id) {
             true => self.host.report_stored_body(id),
             false => report_loss(id),
+        }
+        if announcement.is_some() {
+            self.update_reserve();
         }
         result
     }
@@ -361,6 +256,15 @@ impl BodyQueue {
         }
         self.store_body(commitment, chunks, announcement.as_deref(), BodySource::Peers).is_ok()
             && is_own == announcement.is_some()
+    }
+
+    /// Logs the space warning when it begins.
+    fn update_reserve(&self) {
+        self.cache.update_reserve();
+        let warning = self.get_space_warning();
+        if !self.has_logged_space_warning.swap(warning.is_some(), Ordering::Relaxed) {
+            warning.inspect(|warning| warn!("{warning}"));
+        }
     }
 
     fn update_final_marker(&self) {
@@ -401,6 +305,10 @@ impl BodyQueue {
                 drop(jobs);
                 self.check_pinned_files();
                 self.update_final_marker();
+                if self.has_publish_write_error() {
+                    _ = self.restore_directory();
+                }
+                self.update_reserve();
                 check_at = Instant::now() + FILE_CHECK_INTERVAL;
             } else {
                 let due_times = write_at.into_iter().chain(jobs.repairs.get_due_time());

@@ -3,15 +3,74 @@
 //! A body is *own* if one of this relay's producer keys signed it and its height is not final,
 //! whoever supplied the bytes.
 
+use std::fs;
+use std::io::{self, ErrorKind};
 use std::time::Duration;
 
 use tracing::{error, warn};
 use witness_commitment::{Announcement, Commitment, CommitmentId};
 
-use crate::{BodyQueue, BodySource};
+use crate::body_file::{append_announcement, get_file_len};
+use crate::body_index::Entry;
+use crate::{BodyCache, BodyQueue, BodySource};
 
 /// A publish or a live download has normally stored an own body this long after its acceptance.
 const FIRST_CHECK_DELAY: Duration = Duration::from_secs(5);
+
+impl BodyCache {
+    /// Takes the bodies whose files someone else has removed out of the index, and returns them.
+    pub(crate) fn remove_missing_entries(&self) -> Vec<CommitmentId> {
+        let mut entries = self.index.lock().list_entries();
+        entries.retain(|entry| matches!(self.get_path(entry).try_exists(), Ok(false)));
+        let mut index = self.index.lock();
+        entries.retain(|entry| index.get_entry(entry.id) == Some(*entry));
+        entries.iter().filter_map(|entry| Some(index.remove_missing_entry(entry.id)?.id)).collect()
+    }
+
+    /// Returns the pinned bodies that are served, although their files are missing or too short,
+    /// each with the number of bytes that it lacks.
+    fn list_incomplete_pinned_ids(&self) -> Vec<(CommitmentId, u64)> {
+        let get_entry = |id| self.index.lock().get_entry(id);
+        let count_missing_bytes = |entry: &Entry| {
+            let expected_len = get_file_len(entry.witness_len) + Announcement::ENCODED_LEN as u64;
+            match fs::metadata(self.get_path(entry)) {
+                Ok(metadata) => expected_len.saturating_sub(metadata.len()),
+                Err(error) if error.kind() == ErrorKind::NotFound => expected_len,
+                Err(_) => 0,
+            }
+        };
+        (self.list_pinned_ids().into_iter().filter_map(get_entry))
+            .filter(|entry| self.has_body(entry.id))
+            .map(|entry| (entry, count_missing_bytes(&entry)))
+            // A publish may have replaced the file during the check.
+            .filter(|(entry, missing_len)| *missing_len > 0 && get_entry(entry.id) == Some(*entry))
+            .map(|(entry, missing_len)| (entry.id, missing_len))
+            .collect()
+    }
+
+    /// Durably rewrites the end of the own file of `announcement`.
+    fn restore_announcement(&self, announcement: &Announcement) -> io::Result<()> {
+        let entry = self.index.lock().get_entry(announcement.commitment.compute_id());
+        let path = self.get_path(&entry.ok_or(ErrorKind::NotFound)?);
+        let file = fs::File::options().write(true).open(path)?;
+        append_announcement(&file, announcement)?;
+        file.sync_data()
+    }
+
+    /// Stops serving a body. Returns its entry for [`Self::remove_file`], which can be slow, unless
+    /// the body is pinned.
+    pub(crate) fn discard_body(&self, id: CommitmentId) -> Option<Entry> {
+        self.index.lock().discard_entry(id)
+    }
+
+    /// Verifies a pinned body after [`Self::discard_body`]. If it is intact, it is served again.
+    pub(crate) fn reinstate_body(&self, commitment: &Commitment) -> io::Result<()> {
+        let id = commitment.compute_id();
+        self.open_body(id)?.verify_body(commitment)?;
+        self.index.lock().clear_suspect(id);
+        Ok(())
+    }
+}
 
 impl BodyQueue {
     pub(crate) fn is_own(&self, commitment: &Commitment) -> bool {

@@ -32,24 +32,26 @@ mod body_file;
 mod body_index;
 mod body_queue;
 mod body_repair;
-mod disk_quota;
 mod disk_space;
+mod eviction;
 mod final_marker;
 mod host;
 mod listing;
+mod own_space;
 mod repair_queue;
+mod reserve;
 mod rollback;
 
 pub use archive::is_archive_directory;
-pub use body_cache::{
-    BodyCache, BodySource, CacheLimits, DEFAULT_DISK_CACHE_MIB, SpaceReservation,
-};
+pub use body_cache::{BodyCache, BodySource, CacheLimits};
 pub use body_file::{
     BodyReader, READ_RETRY_DELAY, WITNESS_LEN_MAX, append_announcement, is_transient_error,
     write_body,
 };
 pub use body_index::get_disk_len;
 pub use body_queue::BodyQueue;
-pub use disk_space::compute_reserved_bytes;
+pub use disk_space::compute_headroom_bytes;
+pub use eviction::DEFAULT_DISK_CACHE_MIB;
 pub use host::BodyHost;
 pub use listing::{EvictableFile, list_evictable_files, measure_bodies};
+pub use own_space::SpaceReservation;

@@ -4,6 +4,8 @@
 //! final is not fetched again, and a full disk evicts it for a new block or for the commitment store. A
 //! publish returns a body to the current epoch.
 
+use std::collections::BTreeSet;
+
 use witness_commitment::{Commitment, CommitmentId, PublicKey};
 
 use crate::{BodyCache, BodyQueue};
@@ -12,6 +14,32 @@ impl BodyCache {
     /// Restores a result of [`BodyQueue::apply_rollback`] at the start.
     pub fn add_earlier_body(&self, id: CommitmentId, was_final: bool) {
         self.index.lock().add_earlier_id(id, was_final);
+    }
+
+    /// Returns the pinned bodies of the branch that a new block at `height` abandons, in ascending
+    /// order: those from `height` up, and those whose height has another published block. Only
+    /// replicas and bodies that were final before a rollback qualify, never a confirmed publish.
+    pub(crate) fn list_abandoned_ids(&self, height: u64) -> Vec<CommitmentId> {
+        let index = self.index.lock();
+        let (mut ids, published_ids): (Vec<_>, Vec<_>) =
+            index.list_pinned_ids().into_iter().partition(|id| {
+                index.was_final(*id) || index.get_entry(*id).is_some_and(|it| it.is_replica())
+            });
+        let published_heights = BTreeSet::from_iter(published_ids.iter().map(|id| id.height));
+        ids.retain(|id| id.height >= height || published_heights.contains(&id.height));
+        ids
+    }
+
+    /// Unpins the last of `ids` whose space would help a new body of `witness_len` bytes, and removes
+    /// it from `ids`. Returns false if there is none.
+    pub(crate) fn unpin_last_body(&self, ids: &mut Vec<CommitmentId>, witness_len: u64) -> bool {
+        let mut index = self.index.lock();
+        let is_within_configured_limit =
+            self.get_unfinalized_space(&index, u64::MAX).has_room(witness_len);
+        let position = (ids.iter()).rposition(|id| {
+            index.is_pinned(*id) && (is_within_configured_limit || !index.is_earlier(*id))
+        });
+        position.map(|position| index.unpin_entry(ids.remove(position))).is_some()
     }
 }
 

@@ -249,7 +249,7 @@ impl Workers {
                     &relay.records,
                     &relay.metrics,
                     |record| report_durable(relay, record),
-                    || relay.body_queue.release_quota(),
+                    |path| relay.body_queue.release_space(path),
                 )
             })?,
             spawn_worker("body-writer", relay, stop_signal, |relay| {

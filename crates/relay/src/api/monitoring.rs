@@ -38,18 +38,12 @@ const CHECKED_TURN_COUNT: usize = 1024;
 const DISK_SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Samples the free space outside the API's thread, because `statvfs` can hang with its file system.
-/// Also notices the end of a disk fault that has refused a publish.
 pub(super) async fn sample_disk_space(api: Arc<Api>) {
     loop {
         let relay = api.relay.clone();
         let available_bytes =
             run_blocking(move || relay.body_queue.cache.measure_available_bytes()).await;
         *api.disk_available_bytes.lock() = available_bytes;
-        let relay = api.relay.clone();
-        let own_height = relay.engine.query_node(|node| find_own_height(node, &node.get_status()));
-        if let Some((height, ..)) = own_height {
-            run_blocking(move || relay.body_queue.recheck_refused_publish(height)).await;
-        }
         tokio::time::sleep(DISK_SAMPLE_INTERVAL).await;
     }
 }

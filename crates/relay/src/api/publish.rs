@@ -139,7 +139,15 @@ async fn publish_upload(
 
     let finalized_height = api.relay.engine.query_node(|node| node.get_status().finalized_height);
     let is_repeat = target.existing.is_some() || target.tombstone_digest.is_some();
-    let announcement = match signer.sign_commitment(commitment, finalized_height, is_repeat).await {
+    let sign = || signer.clone().sign_commitment(commitment, finalized_height, is_repeat);
+    let mut result = sign().await;
+    if let Err(SignError::Storage { path_without_space: Some(path), .. }) = &result {
+        let (relay, path) = (api.relay.clone(), path.clone());
+        if api.watch_write(run_blocking(move || relay.body_queue.release_space(&path))).await {
+            result = sign().await;
+        }
+    }
+    let announcement = match result {
         Err(error @ SignError::Conflict(_)) => Err(error),
         // A known signature needs no signing record.
         result => result.or_else(|error| target.existing.ok_or(error)),
@@ -147,7 +155,7 @@ async fn publish_upload(
     let announcement = announcement.map_err(|error| match error {
         SignError::Conflict(signed_root) => describe_conflict(signed_root),
         SignError::Closed(_) => ApiError::new(Cause::HeightClosed, error),
-        SignError::Storage(_) => {
+        SignError::Storage { .. } => {
             api.relay.metrics.record_storage_error();
             ApiError::storage_failed(error)
         }

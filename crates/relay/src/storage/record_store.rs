@@ -71,20 +71,28 @@ impl RecordStore {
     }
 
     /// Commits batches until `queue` is closed. Fails only if the store is damaged while in use.
-    /// `handle_durable` gets each record when it is on disk. `handle_quota_error` runs before a commit
-    /// that found no space is retried.
+    /// `handle_durable` gets each record when it is on disk. A commit that finds no space is repeated
+    /// at once if `release_space` returns true.
     pub(crate) fn run(
         mut self,
         queue: &RecordQueue,
         metrics: &Metrics,
         handle_durable: impl Fn(Record),
-        handle_quota_error: impl Fn(),
+        release_space: impl Fn(&Path) -> bool,
     ) -> anyhow::Result<()> {
         let mut records = Records::new();
         loop {
             let batch = queue.take_batch(queue.get_error().is_some());
             merge_records(&mut records, batch.records);
             let result = match self.commit_records(&records, metrics) {
+                Err(DatabaseError::Io(error))
+                    if is_out_of_space(&error) && release_space(self.database.get_path()) =>
+                {
+                    self.commit_records(&records, metrics)
+                }
+                result => result,
+            };
+            let result = match result {
                 Ok(()) => {
                     for record in std::mem::take(&mut records).into_values().flatten() {
                         queue.mark_durable(&record);
@@ -93,9 +101,6 @@ impl RecordStore {
                     Ok(())
                 }
                 Err(DatabaseError::Io(error)) => {
-                    if is_out_of_space(&error) {
-                        handle_quota_error();
-                    }
                     metrics.record_storage_error();
                     Err(format!("cannot write {}: {error}", self.database.get_path().display()))
                 }

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use indicatif::HumanBytes;
 use witness_body_store::{
-    DEFAULT_DISK_CACHE_MIB, compute_reserved_bytes, get_disk_len, is_archive_directory,
+    DEFAULT_DISK_CACHE_MIB, compute_headroom_bytes, get_disk_len, is_archive_directory,
     measure_bodies,
 };
 use witness_commitment::PublicKey;
@@ -36,7 +36,7 @@ impl Config {
         let space = directory.ancestors().find_map(|path| rustix::fs::statvfs(path).ok());
         // The relay leaves the reserve to its records.
         let disk_bytes = space.map_or(used_bytes, |it| {
-            let reserved_bytes = compute_reserved_bytes(it.f_blocks.saturating_mul(it.f_frsize));
+            let reserved_bytes = compute_headroom_bytes(it.f_blocks.saturating_mul(it.f_frsize));
             (used_bytes + it.f_bavail.saturating_mul(it.f_frsize)).saturating_sub(reserved_bytes)
         });
         let cap_bytes = self.storage.disk_cache_mib.map(|mib| u64::from(mib) << 20);

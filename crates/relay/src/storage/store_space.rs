@@ -8,14 +8,14 @@ use std::path::Path;
 use anyhow::Result;
 use rustix::fs::syncfs;
 use tracing::warn;
-use witness_body_store::{EvictableFile, compute_reserved_bytes, list_evictable_files};
+use witness_body_store::{EvictableFile, compute_headroom_bytes, list_evictable_files};
 
 use super::database::DatabaseError;
 use super::record_store::RecordStore;
 use crate::Config;
 use crate::files::is_out_of_space;
 
-fn is_space_error(error: &anyhow::Error) -> bool {
+pub(super) fn is_space_error(error: &anyhow::Error) -> bool {
     error.chain().any(|cause| match cause.downcast_ref() {
         Some(DatabaseError::Io(error)) => is_out_of_space(error),
         _ => cause.downcast_ref::<io::Error>().is_some_and(is_out_of_space),
@@ -40,7 +40,7 @@ impl Config {
             let total_bytes = entries.iter().map(|file| file.disk_len).sum();
             // Each attempt reads the whole store, so the evicted amount doubles.
             let target_bytes =
-                evicted_bytes + compute_reserved_bytes(total_bytes).max(evicted_bytes);
+                evicted_bytes + compute_headroom_bytes(total_bytes).max(evicted_bytes);
             let (directory, previous_bytes) = (self.get_body_directory(), evicted_bytes);
             for entry in entries {
                 if evicted_bytes < target_bytes && fs::remove_file(&entry.path).is_ok() {

@@ -140,20 +140,25 @@ async fn restores_a_removed_data_directory_before_it_confirms_a_repeated_call() 
 fn inject_read_errors(read_len: u32) {
     use std::mem::offset_of;
 
-    use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W, c_ulong, seccomp_data};
-    let build_step = |code: u32, k, jf| libc::sock_filter { code: code as u16, jt: 0, jf, k };
-    let mut filter = [
-        build_step(BPF_LD | BPF_W | BPF_ABS, offset_of!(seccomp_data, nr) as u32, 0),
-        build_step(BPF_JMP | BPF_JEQ, libc::SYS_pread64 as u32, 3),
+    use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, BPF_W, seccomp_data};
+    install_seccomp_filter(&[
+        (BPF_LD | BPF_W | BPF_ABS, offset_of!(seccomp_data, nr) as u32, 0),
+        (BPF_JMP | BPF_JEQ, libc::SYS_pread64 as u32, 3),
         // The low half of the third argument.
-        build_step(BPF_LD | BPF_W | BPF_ABS, offset_of!(seccomp_data, args) as u32 + 16, 0),
-        build_step(BPF_JMP | BPF_JEQ, read_len, 1),
-        build_step(BPF_RET, libc::SECCOMP_RET_ERRNO | libc::EIO as u32, 0),
-        build_step(BPF_RET, libc::SECCOMP_RET_ALLOW, 0),
-    ];
+        (BPF_LD | BPF_W | BPF_ABS, offset_of!(seccomp_data, args) as u32 + 16, 0),
+        (BPF_JMP | BPF_JEQ, read_len, 1),
+        (BPF_RET, libc::SECCOMP_RET_ERRNO | libc::EIO as u32, 0),
+        (BPF_RET, libc::SECCOMP_RET_ALLOW, 0),
+    ]);
+}
+
+/// Each instruction is its code, its operand, and how many instructions a false comparison skips.
+pub fn install_seccomp_filter(instructions: &[(u32, u32, u8)]) {
+    let encode = |&(code, k, jf)| libc::sock_filter { code: code as u16, jt: 0, jf, k };
+    let mut filter = Vec::from_iter(instructions.iter().map(encode));
     let program = libc::sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };
     rustix::thread::set_no_new_privs(true).unwrap();
-    let mode = c_ulong::from(libc::SECCOMP_MODE_FILTER);
+    let mode = libc::c_ulong::from(libc::SECCOMP_MODE_FILTER);
     // SAFETY: `program` and `filter` outlive the call, which copies them.
     assert_eq!(unsafe { libc::prctl(libc::PR_SET_SECCOMP, mode, &raw const program) }, 0);
 }
@@ -212,13 +217,13 @@ async fn reports_a_publish_whose_write_hangs() {
 }
 
 /// A tmpfs of 32 MiB that only this thread and its child processes see.
-struct SmallVolume(PathBuf);
+pub struct SmallVolume(pub PathBuf);
 
 impl SmallVolume {
     const SIZE_BYTES: u64 = 32 << 20;
 
     /// Returns `None` if this process may not mount, or if the kernel ignores the size.
-    fn mount_directory(path: PathBuf) -> Option<Self> {
+    pub fn mount_directory(path: PathBuf) -> Option<Self> {
         fs::create_dir(&path).unwrap();
         // SAFETY: the table of file descriptors stays shared.
         let is_mounted = unsafe { unshare_unsafe(UnshareFlags::NEWNS) }.is_ok()
@@ -237,7 +242,14 @@ impl SmallVolume {
         volume
     }
 
-    fn fill_space(&self) {
+    pub fn limit_free_inodes(&self, free_count: u64) {
+        let stats = statvfs(&self.0).unwrap();
+        let options = format!("remount,nr_inodes={}", stats.f_files - stats.f_ffree + free_count);
+        let status = Command::new("mount").args(["-o", &options]).arg(&self.0).status().unwrap();
+        assert!(status.success());
+    }
+
+    pub fn fill_space(&self) {
         let mut file =
             File::options().create(true).append(true).open(self.0.join("other")).unwrap();
         let error = io::copy(&mut io::repeat(1).take(Self::SIZE_BYTES + 1), &mut file).unwrap_err();
@@ -260,6 +272,9 @@ async fn start_on_small_volume() -> Option<(SmallVolume, Network, Block)> {
         network[0].publish_witness(&Block::generate(height, 1 << 20)).await.unwrap();
     }
     network[0].client.put_finalized(16).await.unwrap();
+    // A relay has no reserve before its first publish, so only an eviction can free space.
+    network[0].stop().await;
+    network[0].start_ready().await;
     Some((volume, network, Block::generate(17, 1 << 20)))
 }
 
@@ -285,7 +300,7 @@ async fn evicts_final_witnesses_for_a_commit_on_a_full_disk() {
     volume.fill_space();
     // The relay keeps the removed file open, so the next commit needs space for a new one.
     fs::remove_file(node.get_data_directory().join("state.redb")).unwrap();
-    wait_until("a commit succeeds", async || node.client.put_finalized(16).await.is_ok()).await;
+    node.client.put_finalized(16).await.unwrap();
     node.wait_for_body_file(&block).await;
 }
 
@@ -350,5 +365,25 @@ async fn full_disk_displaces_only_formerly_final_witnesses_and_only_for_another_
     for block in [&sibling, &never_final] {
         node.wait_for_body_file(block).await;
         node.assert_delivers(block).await;
+    }
+}
+
+#[tokio::test]
+async fn evicts_for_inodes_as_for_bytes() {
+    let Some((volume, network, _)) = start_on_small_volume().await else { return };
+    let node = &network[0];
+    volume.limit_free_inodes(0);
+    let blocks = Vec::from_iter((18..=40).map(|height| Block::generate(height, 100)));
+    let mut results = Vec::new();
+    for block in &blocks {
+        let (status, _, signed) = try_publish(node, block).await;
+        results.push((status, signed));
+    }
+    // The 16 final witnesses give their inodes to the reserve and 15 new ones, or `last-final` has one.
+    let stored_count = results.iter().take_while(|it| it.0 == 200).count();
+    assert!(stored_count >= 14, "{results:?}");
+    assert!(results[stored_count..].iter().all(|it| *it == (507, Some(false))), "{results:?}");
+    for block in &blocks[..stored_count] {
+        node.wait_for_body_file(block).await;
     }
 }

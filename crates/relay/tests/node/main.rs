@@ -11,6 +11,7 @@ mod commands;
 mod connections;
 mod diagnosis;
 mod disk_faults;
+mod disk_quotas;
 mod disk_reads;
 mod disk_share;
 mod durability;

@@ -17,6 +17,7 @@ use super::state::{Entry, SignedState};
 use crate::keys::{KeySource, ProducerKey};
 use crate::storage::DISK_ADVICE;
 use crate::storage::database::FileStamp;
+use crate::storage::store_space::is_space_error;
 
 /// A commit that takes longer than this is reported as a stalled disk.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -30,8 +31,9 @@ pub(crate) enum SignError {
          has not signed there, run `witness-relay key import` with a lower --min-height"
     )]
     Closed(u64),
-    #[error("cannot write the signing record: {0}")]
-    Storage(String),
+    /// `path_without_space` is the record's, if its file system or a disk quota is full.
+    #[error("cannot write the signing record: {cause}")]
+    Storage { cause: String, path_without_space: Option<PathBuf> },
     /// The key has no record, or its signer process or Web3Signer returns no signature.
     #[error("{0}")]
     Unavailable(String),
@@ -168,6 +170,8 @@ impl SigningRecord {
     }
 
     fn record_result(&self, result: Result<()>) -> Result<(), SignError> {
+        let path_without_space =
+            result.as_ref().is_err_and(is_space_error).then(|| self.paths.record.clone());
         let result = result.map_err(|error| format!("{error:#}"));
         let last_error = result.clone().err();
         let previous_error = std::mem::replace(&mut self.health.lock().last_error, last_error);
@@ -177,7 +181,7 @@ impl SigningRecord {
             (Ok(()), Some(_)) => info!(%path, "the signing record is writable again"),
             _ => {}
         }
-        result.map_err(SignError::Storage)
+        result.map_err(|cause| SignError::Storage { cause, path_without_space })
     }
 
     /// Returns a task that keeps the state of a remote key current.

@@ -1,0 +1,236 @@
+//! Removes the oldest bodies that are not pinned: for the configured cap, for the headroom of the file
+//! system, and after a write that has found no space.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use tracing::warn;
+use witness_commitment::CommitmentId;
+use witness_os::files::is_out_of_space;
+
+use crate::body_index::{Entry, Index};
+use crate::disk_space::compute_headroom_bytes;
+use crate::{BodyCache, BodyQueue};
+
+/// The cap of a cache that has no other limit, and is no archive.
+pub const DEFAULT_DISK_CACHE_MIB: u32 = 16384;
+
+/// Without a disk cache, this much of the own bodies that are final stays for slower validators.
+const FINAL_OWN_BYTES_MAX: u64 = 4 << 30;
+
+/// A write evicts at most this many bodies for `body_count_limit`, so that a large excess delays no
+/// publish.
+const COUNT_EVICTIONS_MAX: usize = 2;
+
+/// A write frees space at most this often. Under a snapshot, an eviction frees nothing.
+const EVICTION_ROUNDS_MAX: usize = 4;
+
+/// Why a body from peers has no room, although the disk works.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub(crate) enum CacheError {
+    #[error(
+        "published witnesses that are not final fill storage.disk_cache_mib: send PUT /v1/finalized, \
+         or raise that limit"
+    )]
+    PinnedBodies,
+    #[error("the archive fills the disk or storage.disk_cache_mib, and evicts nothing: add space")]
+    FullArchive,
+}
+
+impl BodyCache {
+    /// Applies a lowered `disk_cache_mib`. Call it at the start, once finality is known.
+    pub fn remove_excess_bodies(&self) {
+        if self.is_archive() {
+            return;
+        }
+        if self.get_capacity_bytes() == 0 {
+            let entries = self.index.lock().list_entries();
+            entries.iter().filter(|it| !it.is_own).for_each(|it| self.remove_body(it.id));
+        }
+        let cap_bytes = self.get_eviction_threshold();
+        self.evict_while(None, drop, |index, _| index.get_total_bytes() > cap_bytes);
+    }
+
+    pub(crate) fn get_capacity_bytes(&self) -> u64 {
+        let default_bytes = u64::from(DEFAULT_DISK_CACHE_MIB) << 20;
+        self.configured_capacity_bytes.unwrap_or(if self.is_archive() {
+            u64::MAX
+        } else {
+            default_bytes
+        })
+    }
+
+    pub(crate) fn get_eviction_threshold(&self) -> u64 {
+        match self.get_capacity_bytes() {
+            0 => FINAL_OWN_BYTES_MAX,
+            capacity_bytes => capacity_bytes,
+        }
+    }
+
+    /// Evicts for `disk_cache_mib` and `body_count_limit`. An own body is admitted beyond both.
+    pub(crate) fn evict_for_cap(
+        &self,
+        new_entry: &Entry,
+        mut handle_eviction: impl FnMut(CommitmentId),
+    ) -> io::Result<()> {
+        let (id, cap_bytes) = (Some(new_entry.id), self.get_eviction_threshold());
+        let exceeds_cap =
+            |index: &Index| index.get_total_bytes() + new_entry.get_disk_len() > cap_bytes;
+        if !self.is_archive() {
+            self.evict_while(id, &mut handle_eviction, |index, evicted| {
+                exceeds_cap(index)
+                    || (index.count_evictable() >= self.body_count_limit
+                        && evicted.len() < COUNT_EVICTIONS_MAX)
+            });
+        }
+        if new_entry.is_own || !exceeds_cap(&self.index.lock()) {
+            return Ok(());
+        }
+        Err(io::Error::other(match self.is_archive() {
+            true => CacheError::FullArchive,
+            false => CacheError::PinnedBodies,
+        }))
+    }
+
+    /// Calls `write`, which allocates `len` bytes for the body `id`. While that finds no space, or would
+    /// take half of the headroom, frees space and tries again. An archive frees none unless `is_own`.
+    pub(crate) fn write_with_eviction(
+        &self,
+        id: CommitmentId,
+        len: u64,
+        is_own: bool,
+        mut handle_eviction: impl FnMut(CommitmentId),
+        mut write: impl FnMut() -> io::Result<()>,
+    ) -> io::Result<()> {
+        // At most `len`, because the measurement may not yet show the previous write's evictions.
+        let measure_missing_bytes = |headroom_divisor: u64| {
+            self.measure_space().map_or(0, |space| {
+                let needed_bytes = len + space.headroom_bytes / headroom_divisor;
+                needed_bytes.saturating_sub(space.available_bytes).min(len)
+            })
+        };
+        let shared_guard = self.write_lock.read();
+        let missing_bytes = measure_missing_bytes(1);
+        if self.is_archive() && !is_own {
+            return match missing_bytes {
+                0 => write(),
+                _ => Err(io::Error::other(CacheError::FullArchive)),
+            };
+        }
+        let mut needs_sync =
+            missing_bytes > 0 && self.free_space(Some(id), missing_bytes, &mut handle_eviction);
+        let mut try_write = || match measure_missing_bytes(2) {
+            0 => write(),
+            _ => Err(ErrorKind::StorageFull.into()),
+        };
+        let (mut result, mut rounds) = (try_write(), 0..EVICTION_ROUNDS_MAX);
+        // No other body may take the space that is freed for an own one.
+        let _exclusive_guard;
+        if is_own && result.as_ref().is_err_and(is_out_of_space) {
+            drop(shared_guard);
+            _exclusive_guard = self.write_lock.write();
+        }
+        while result.as_ref().is_err_and(is_out_of_space) {
+            if needs_sync {
+                self.sync_file_system();
+            } else if rounds.next().is_none()
+                || !self.free_space_after_failure(Some(id), len, &mut handle_eviction)
+            {
+                break;
+            }
+            (needs_sync, result) = (!needs_sync, try_write());
+        }
+        result
+    }
+
+    /// Frees `len` bytes and a headroom, so that the following writes do not fail too.
+    fn free_space_after_failure(
+        &self,
+        kept_id: Option<CommitmentId>,
+        len: u64,
+        handle_eviction: impl FnMut(CommitmentId),
+    ) -> bool {
+        let used_bytes = self.get_used_bytes();
+        let len = len + compute_headroom_bytes(used_bytes).max(1);
+        let is_freed = self.free_space(kept_id, len, handle_eviction);
+        if self.get_used_bytes() < used_bytes {
+            warn!(
+                used_bytes,
+                "evicted witnesses after a write found the disk or a disk quota full"
+            );
+        }
+        is_freed
+    }
+
+    /// Frees about `len` bytes from the first source that has any: the part of the reserve that only
+    /// serves the warning, the evictable bodies, and the unclaimed rest of the reserve.
+    fn free_space(
+        &self,
+        kept_id: Option<CommitmentId>,
+        len: u64,
+        handle_eviction: impl FnMut(CommitmentId),
+    ) -> bool {
+        // It counts bytes instead of measuring, because a removed file's blocks may not be free yet.
+        let target_bytes = self.get_used_bytes().saturating_sub(len);
+        let release_reserve = |keeps_one_body: bool| {
+            let mut reserve = self.reserve.lock();
+            let kept_bytes = if keeps_one_body { reserve.largest_body_bytes } else { 0 };
+            let claimed_bytes = self.index.lock().sum_unwritten_bytes(None);
+            reserve.release(len, kept_bytes.max(claimed_bytes))
+        };
+        release_reserve(true)
+            || self
+                .evict_while(kept_id, handle_eviction, |it, _| it.get_total_bytes() > target_bytes)
+            || release_reserve(false)
+    }
+
+    /// Evicts bodies other than `kept_id` while `needs_eviction`, which gets those evicted so far.
+    /// Returns false if it has evicted none.
+    fn evict_while(
+        &self,
+        kept_id: Option<CommitmentId>,
+        mut handle_eviction: impl FnMut(CommitmentId),
+        needs_eviction: impl Fn(&Index, &[Entry]) -> bool,
+    ) -> bool {
+        let (mut index, mut evicted) = (self.index.lock(), Vec::new());
+        while needs_eviction(&index, &evicted)
+            && let Some(entry) = index.evict_oldest(kept_id)
+        {
+            evicted.push(entry);
+        }
+        drop(index);
+        for entry in &evicted {
+            handle_eviction(entry.id);
+            self.remove_file(entry);
+        }
+        !evicted.is_empty()
+    }
+
+    /// XFS and btrfs free a removed file's blocks in the background. This waits for them.
+    pub(crate) fn sync_file_system(&self) {
+        _ = File::open(&self.directory).map(rustix::fs::syncfs);
+    }
+}
+
+impl BodyQueue {
+    /// Frees space after a write to the store at `store_path` has found none. Returns false if it cannot.
+    pub fn release_space(&self, store_path: &Path) -> bool {
+        let cache = &self.cache;
+        let get_device = |path: &Path| fs::metadata(path).ok().map(|metadata| metadata.dev());
+        if get_device(&cache.directory) != store_path.parent().and_then(get_device) {
+            return false;
+        }
+        self.update_finality();
+        let free_space =
+            || cache.free_space_after_failure(None, 0, |id| self.host.report_lost_body(id));
+        // Without the store, not even the rollback that has pinned them becomes durable.
+        let unpin_body = || cache.index.lock().unpin_formerly_final_entry();
+        let is_freed = free_space() || (unpin_body() && free_space());
+        if is_freed {
+            cache.sync_file_system();
+        }
+        is_freed
+    }
+}
