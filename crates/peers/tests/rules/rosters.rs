@@ -36,7 +36,7 @@ fn restart_changes_neither_the_active_roster_nor_the_limit_at_any_height() {
     let describe = |host: &mut Host| {
         let rosters = host.peers.get_rosters();
         let limits = [100, 499, 500, 900].map(|height| rosters.get_max_witness_len(height) / MIB);
-        let deadline_ms = rosters.get_deadline_ms();
+        let deadline_ms = rosters.get_active().unwrap().get_deadline_ms();
         (host.get_active_version(), host.is_admitted(4), deadline_ms, limits)
     };
     for (height, expected) in [

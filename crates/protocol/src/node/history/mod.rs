@@ -1,0 +1,160 @@
+//! Old witnesses: how long they are kept, which of them this node reports to hold, and imports.
+
+mod archive;
+mod prefetch;
+
+use std::collections::BTreeSet;
+
+use witness_commitment::VerifiedAnnouncement;
+use witness_primitives::{FrameClass, PeerKey};
+use witness_wire::{ChunkSet, HOLDINGS_PAGE_HEIGHT_COUNT, HoldingsReply, HoldingsRequest};
+
+use self::archive::GapTimer;
+pub use self::prefetch::PREFETCH_BLOCKS_MAX;
+use crate::backfill::Backfill;
+use crate::holdings::Holdings;
+use crate::*;
+
+/// The bodies that one maintenance removes, so that a lowered retention delays no live block.
+const EXPIRED_BODIES_MAX: usize = 64;
+
+#[derive(Debug, Default)]
+pub(super) struct History {
+    pub holdings: Holdings,
+    retention_blocks: Option<u64>,
+    /// A roster lists another node as an archive.
+    has_other_archives: bool,
+    /// Present at an archive.
+    backfill: Option<Backfill>,
+    /// The epoch and the finalized height that an archive applies once it has caught up.
+    deferred_finality: Option<(u64, u64)>,
+    /// The peers have been asked for the blocks up to this height, so no gap there defers finality.
+    reconciled_height: Option<u64>,
+    gap_timer: Option<GapTimer>,
+    /// The blocks whose downloads a prefetch has opened.
+    prefetched_blocks: BTreeSet<BlockId>,
+}
+
+impl<S: ChunkScheme> Node<S> {
+    /// Keeps the witnesses of `retention_blocks` final heights. With `is_archive`, the node is an archive
+    /// whatever its rosters say. Call it once, after [`Self::new`].
+    pub fn configure_history(
+        &mut self,
+        now: Timestamp,
+        retention_blocks: Option<u64>,
+        is_archive: bool,
+    ) {
+        self.history.retention_blocks = retention_blocks;
+        if is_archive {
+            self.enable_archive(now);
+        }
+        self.update_retained_count();
+    }
+
+    fn update_retained_count(&mut self) {
+        if self.is_archive() || self.history.retention_blocks.is_some() {
+            self.store.set_retained_bodies(self.transfers.count_stored(), self.is_archive());
+        }
+    }
+
+    /// Returns the highest height whose witnesses are beyond the retention. That counts from finality,
+    /// which no producer can raise, or from the highest stored witness, which a wrong finality cannot.
+    pub fn find_expired_height(&self) -> Option<u64> {
+        let retention_blocks = self.history.retention_blocks.filter(|_| !self.is_archive())?;
+        let stored_height = self.transfers.list_stored_at(0..=u64::MAX).next_back()?.height;
+        self.store.get_finalized_height()?.min(stored_height).checked_sub(retention_blocks)
+    }
+
+    /// Returns true if this node keeps the witnesses of `height` on disk.
+    pub(super) fn is_holder(&self, height: u64) -> bool {
+        self.is_archive()
+            || (self.topology.is_holder(height) && Some(height) > self.find_expired_height())
+    }
+
+    pub fn describe_history(&self) -> HistoryReport {
+        HistoryReport {
+            oldest_height: self.find_oldest_height(),
+            archive: self.is_archive(),
+            missing_witness_count: self.count_missing_witnesses(),
+        }
+    }
+
+    fn find_oldest_height(&self) -> Option<u64> {
+        let stored = self.transfers.list_stored_at(0..=u64::MAX).take(1);
+        stored.chain(self.transfers.list_cached().take(1)).map(|id| id.height).min()
+    }
+
+    pub(super) fn receive_holdings_request(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        HoldingsRequest { page_index }: HoldingsRequest,
+    ) -> FrameClass {
+        let page_len = u64::from(HOLDINGS_PAGE_HEIGHT_COUNT);
+        let first_height = page_index.checked_mul(page_len);
+        let Some(first_height) =
+            first_height.filter(|_| self.history.holdings.try_charge_reply(now, peer))
+        else {
+            return FrameClass::Useless;
+        };
+        let heights = first_height..=first_height + (page_len - 1);
+        let cached = self.transfers.list_cached().filter(|id| heights.contains(&id.height));
+        let ids = self.transfers.list_stored_at(heights.clone()).chain(cached);
+        let offsets = ChunkSet::from_iter(ids.map(|id| (id.height - first_height) as u32));
+        let (oldest_height, offsets) = (self.find_oldest_height(), offsets.summarize());
+        let reply = HoldingsReply { page_index, oldest_height, offsets };
+        self.send_message(peer, Message::HoldingsReply(reply));
+        FrameClass::Control
+    }
+
+    pub(super) fn maintain_history(&mut self, now: Timestamp) {
+        let is_ready = self.store.get_waiting_for().is_none();
+        if is_ready {
+            self.apply_deferred_finality(now);
+        }
+        if let Some(height) = self.find_expired_height() {
+            let ids = self.transfers.list_stored_at(0..=height).take(EXPIRED_BODIES_MAX);
+            Vec::from_iter(ids).into_iter().for_each(|id| self.transfers.delete_stored(now, id));
+        }
+        self.update_retained_count();
+        if is_ready && let Some(mut backfill) = self.history.backfill.take() {
+            let blocks = self.select_backfill(now, &mut backfill);
+            let block_count = self.open_prefetches(now, &blocks);
+            for &block in &blocks[..block_count] {
+                let id = self.store.find_choice_id(block);
+                let has_progress = id.is_some_and(|id| self.transfers.is_downloading(&id));
+                backfill.record_attempt(now, block, has_progress);
+            }
+            self.history.backfill = Some(backfill);
+        }
+    }
+
+    /// Returns the limit on an import's length. A known commitment may date from a higher limit.
+    pub fn get_import_len_max(&self, block: BlockId) -> u64 {
+        self.get_max_witness_len(block.height).max(self.store.find_witness_len(block).unwrap_or(0))
+    }
+
+    /// Returns the accepted commitment that imported bytes for `block` must match, or the state that keeps
+    /// the node from having one. `supplied` came with the bytes. Repeat the call about every 20 ms.
+    pub fn prepare_import(
+        &mut self,
+        now: Timestamp,
+        block: BlockId,
+        supplied: Option<VerifiedAnnouncement>,
+    ) -> Result<VerifiedAnnouncement, WitnessState> {
+        let producer = self.get_schedule().get_producer(block.height);
+        let key = CommitmentKey::new(block, producer.ok_or(WitnessState::AwaitingSchedule)?);
+        self.store.demand_old_commitment(now, block);
+        if let Some(announcement) = supplied.or_else(|| self.store.find_removed_side(&key)) {
+            self.store.add_imported_announcement(now, &announcement);
+        }
+        self.route_outputs(now);
+        match self.store.find_choice_id(block).and_then(|id| self.store.get_servable(&id)) {
+            Some(servable) => Ok(*servable.get_announcement()),
+            None => Err(self
+                .store
+                .find_recall_obstacle(block)
+                .unwrap_or(WitnessState::AwaitingCommitment)),
+        }
+    }
+}
