@@ -446,9 +446,7 @@ fn apply_step(driver: &mut NodeDriver, connections: &mut Vec<ConnectionId>, step
                 last_height: last.get_value(),
                 producer,
             }];
-            let _ = driver
-                .node
-                .update_schedule(now, &ScheduleUpdate { version: version.into(), turns });
+            let _ = driver.update_schedule(now, &ScheduleUpdate { version: version.into(), turns });
         }
         Step::UpdateChain(fields) => {
             let previous = driver.node.get_chain_view().clone();

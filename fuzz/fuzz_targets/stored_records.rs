@@ -12,7 +12,7 @@ fn build_records() -> Vec<Record> {
     let turns =
         vec![turn, Turn { first_height: 10, last_height: 19, producer: FIXTURE.producers[1] }];
     let mut driver = NodeDriver::start(0, StoredState::default(), true);
-    driver.node.update_schedule(0, &ScheduleUpdate { version: 2, turns }).unwrap();
+    driver.update_schedule(0, &ScheduleUpdate { version: 2, turns }).unwrap();
     let pending = Roster { effective_height: 5, ..FIXTURE.signed_roster.clone() };
     driver.node.update_roster(0, Roster { signatures: Vec::new(), ..pending }.into()).unwrap();
     driver.check_actions();

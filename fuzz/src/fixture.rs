@@ -63,16 +63,13 @@ impl Fixture {
         ];
         witnesses.extend((2..10).map(|hash_byte| build_witness(1, hash_byte, 0, 10)));
         witnesses.extend((3..11).map(|height| build_witness(height, 2, 0, CHUNK_LEN + 1)));
-        let nodes = (0..16).map(|index| RosterNode {
-            identity: build_identity(index),
-            address: format!("node{index}:7400"),
-            region: format!("region-{}", index % 2),
-            uplink_mbit: 1000,
-            producers: Vec::new(),
-            private_peer_count: 0,
-            name: None,
-            is_archive: false,
-            is_gateway: false,
+        let nodes = (0..16).map(|index| {
+            RosterNode::new(
+                build_identity(index),
+                format!("node{index}:7400"),
+                format!("region-{}", index % 2),
+                1000,
+            )
         });
         let roster = Arc::new(Roster { version: 1, nodes: nodes.collect(), ..Roster::default() });
         let mut signed_roster = Roster { version: 2, ..Roster::clone(&roster) };

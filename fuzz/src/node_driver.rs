@@ -64,8 +64,7 @@ impl NodeDriver {
     pub fn make_ready(&mut self) {
         let turn = Turn { first_height: 0, last_height: u64::MAX, producer: FIXTURE.producers[0] };
         // A stored schedule may conflict with this one.
-        let _ =
-            self.node.update_schedule(self.now, &ScheduleUpdate { version: 1, turns: vec![turn] });
+        let _ = self.update_schedule(self.now, &ScheduleUpdate { version: 1, turns: vec![turn] });
         for peer in [1, 2, 3, 4, 16, 17] {
             let (connection, identity) = (ConnectionId(peer.into()), build_identity(peer));
             self.handle_event(Event::Connected {
@@ -85,6 +84,16 @@ impl NodeDriver {
                 self.handle_event(Event::Message { connection, message });
             }
         }
+    }
+
+    /// Sends the turns of `update` in the current epoch.
+    pub fn update_schedule(
+        &mut self,
+        now: Timestamp,
+        update: &ScheduleUpdate,
+    ) -> Result<Vec<VersionedTurn>, ChainError> {
+        let epoch = self.node.get_chain_view().epoch;
+        self.node.update_chain(now, &ChainView::from_schedule(epoch, update))
     }
 
     pub fn handle_event(&mut self, event: Event<Blake3Chunks>) {

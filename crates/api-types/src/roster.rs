@@ -56,6 +56,23 @@ pub struct RosterNode {
     pub is_gateway: bool,
 }
 
+impl RosterNode {
+    /// Returns the entry that has only the required fields.
+    pub fn new(identity: PublicKey, address: String, region: String, uplink_mbit: u32) -> Self {
+        Self {
+            identity,
+            address,
+            region,
+            uplink_mbit,
+            producers: Vec::new(),
+            private_peer_count: 0,
+            name: None,
+            is_archive: false,
+            is_gateway: false,
+        }
+    }
+}
+
 /// What is derived from a roster, computed once for all nodes that share it. A clone is empty,
 /// because the cloned roster may be edited.
 #[derive(Debug, Default)]

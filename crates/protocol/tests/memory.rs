@@ -34,16 +34,8 @@ fn start_node(witness_root: Hash) -> (Node<Blake3Chunks>, Vec<CommitmentId>) {
         )));
         stored.bodies.insert(commitment.compute_id());
     }
-    let nodes = (0..=PEER_COUNT).map(|index| RosterNode {
-        identity: PublicKey([index; 32]),
-        address: format!("node{index}:7400"),
-        region: "eu".into(),
-        uplink_mbit: 1000,
-        producers: Vec::new(),
-        private_peer_count: 0,
-        name: None,
-        is_archive: false,
-        is_gateway: false,
+    let nodes = (0..=PEER_COUNT).map(|index| {
+        RosterNode::new(PublicKey([index; 32]), format!("node{index}:7400"), "eu".into(), 1000)
     });
     let config = NodeConfig {
         chain_id,
@@ -68,7 +60,8 @@ fn start_node(witness_root: Hash) -> (Node<Blake3Chunks>, Vec<CommitmentId>) {
     };
     let ids = stored.bodies.iter().copied().collect();
     let mut node = Node::new(0, config, stored);
-    node.update_schedule(0, &ScheduleUpdate { version: 1, turns }).unwrap();
+    node.update_chain(0, &ChainView::from_schedule(0, &ScheduleUpdate { version: 1, turns }))
+        .unwrap();
     (node, ids)
 }
 

@@ -18,16 +18,13 @@ fn get_identity(index: usize) -> PublicKey {
 
 fn build_roster(region_sizes: &[usize]) -> Roster {
     let regions = region_sizes.iter().enumerate().flat_map(|(region, size)| vec![region; *size]);
-    let build_node = |(index, region)| RosterNode {
-        identity: get_identity(index),
-        address: format!("node{index}.test:7400"),
-        region: format!("region{region}"),
-        uplink_mbit: 1000,
-        producers: Vec::new(),
-        private_peer_count: 0,
-        name: None,
-        is_archive: false,
-        is_gateway: false,
+    let build_node = |(index, region)| {
+        RosterNode::new(
+            get_identity(index),
+            format!("node{index}.test:7400"),
+            format!("region{region}"),
+            1000,
+        )
     };
     Roster { version: 1, nodes: regions.enumerate().map(build_node).collect(), ..Roster::default() }
 }

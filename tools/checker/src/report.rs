@@ -114,7 +114,7 @@ impl Report {
             median_last_node_ms: keep_finite(latencies_ms.get(latencies_ms.len() / 2)),
             worst_last_node_ms: keep_finite(latencies_ms.last()),
             usage: Usage::measure(run),
-            coverage: Coverage { retained_witness_count, ..Coverage::count(run) },
+            coverage: Coverage { retained_witness_count, ..Coverage::from_run(run) },
             clock_offsets: history.clock_offsets.clone(),
             blocks,
             replaced_blocks,
@@ -131,7 +131,7 @@ impl Report {
 }
 
 impl Coverage {
-    fn count(run: &Run) -> Self {
+    fn from_run(run: &Run) -> Self {
         let mut coverage = Self::default();
         for record in run.records {
             match record.event {

@@ -43,15 +43,6 @@ impl CommitmentStore {
         Ok(self.get_schedule().list_overriding_turns(&update.turns))
     }
 
-    /// Like [`Self::update_chain`], for turns of the current epoch.
-    pub fn update_schedule(
-        &mut self,
-        now: Timestamp,
-        update: &ScheduleUpdate,
-    ) -> Result<Vec<VersionedTurn>, ChainError> {
-        self.update_chain(now, &ChainView::from_schedule(self.get_chain_view().epoch, update))
-    }
-
     fn remove_old_turns(&self, view: &mut ChainView<Schedule>) -> Result<(), ScheduleError> {
         let finalized_height = view.get_valid_finalized_height();
         let list_entries = || self.table.list_entries(Heights::ALL.to_blocks());

@@ -272,13 +272,7 @@ fn recall_of_a_pruned_equivocation_adds_no_second_evidence() {
     network.call_store(1, |store, now| store.set_finalized_height(now, 2001));
     network.enable_lookups();
     let header = CommitmentKey::from(&block.commitment).into();
-    let request = witness_wire::LookupRequest {
-        header,
-        hop_limit: 1,
-        skips_search: false,
-        pinned_root: None,
-        pinned_len: None,
-    };
+    let request = build_lookup_request(header, 1);
     for _ in 0..2 {
         let frame = Frame::Store(StoreMessage::LookupRequest(Box::new(request)));
         network.inject_frame(0, 1, frame).unwrap();

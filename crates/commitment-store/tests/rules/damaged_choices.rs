@@ -1,7 +1,6 @@
 //! A stored choice with an invalid signature admits its original, and no other commitment.
 
 use witness_commitment::Announcement;
-use witness_wire::LookupRequest;
 
 use crate::harness::*;
 
@@ -23,13 +22,7 @@ fn configure_damaged(last_height: u64, damage: fn(&mut Announcement)) -> Network
 /// Returns true if a lookup by node 0 makes node 1 recall `side`.
 pub fn try_recall(network: &mut Network, side: &VerifiedAnnouncement) -> bool {
     network.enable_lookups();
-    let request = LookupRequest {
-        header: CommitmentKey::from(&side.commitment).into(),
-        hop_limit: 1,
-        skips_search: false,
-        pinned_root: None,
-        pinned_len: None,
-    };
+    let request = build_lookup_request(CommitmentKey::from(&side.commitment).into(), 1);
     let frame = Frame::Store(StoreMessage::LookupRequest(Box::new(request)));
     network.inject_frame(0, 1, frame).unwrap();
     network.advance_time(2000);

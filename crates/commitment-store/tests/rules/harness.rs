@@ -8,6 +8,7 @@ pub use witness_commitment::{Commitment, Hash, PublicKey, SecretKey, VerifiedAnn
 pub use witness_commitment_store::*;
 pub use witness_primitives::FrameClass;
 use witness_primitives::{MILLISECOND_US, PeerKey, Timestamp};
+use witness_wire::LookupRequest;
 pub use witness_wire::{SyncReply, SyncRequest, SyncStage};
 
 pub const PRODUCER: u8 = 1;
@@ -16,12 +17,26 @@ pub const WITNESS_LEN_MAX: u64 = 1000;
 const TICK_MS: u64 = 50;
 const DELAY_MS: u64 = 10;
 
-pub trait Finalize {
+pub trait UpdateChain {
     /// Sends the finality `height` in the current epoch. The schedule must reach it.
     fn set_finalized_height(&mut self, now: Timestamp, height: u64);
+    /// Sends the turns of `update` in the current epoch.
+    fn update_schedule(
+        &mut self,
+        now: Timestamp,
+        update: &ScheduleUpdate,
+    ) -> Result<Vec<VersionedTurn>, ChainError>;
 }
 
-impl Finalize for CommitmentStore {
+impl UpdateChain for CommitmentStore {
+    fn update_schedule(
+        &mut self,
+        now: Timestamp,
+        update: &ScheduleUpdate,
+    ) -> Result<Vec<VersionedTurn>, ChainError> {
+        self.update_chain(now, &ChainView::from_schedule(self.get_chain_view().epoch, update))
+    }
+
     fn set_finalized_height(&mut self, now: Timestamp, height: u64) {
         let view = ChainView::from_finality(self.get_chain_view().epoch, height);
         self.update_chain(now, &view).unwrap();
@@ -74,6 +89,10 @@ pub fn sign_conflict(height: u64) -> VerifiedAnnouncement {
 
 pub fn sign_sibling(height: u64, index: u8) -> VerifiedAnnouncement {
     sign_edited(PRODUCER, height, |commitment| commitment.block_hash = Hash([100 + index; 32]))
+}
+
+pub fn build_lookup_request(header: witness_wire::Header, hop_limit: u8) -> LookupRequest {
+    LookupRequest { header, hop_limit, skips_search: false, pinned_root: None, pinned_len: None }
 }
 
 pub fn get_block(announcement: &VerifiedAnnouncement) -> BlockId {

@@ -1,6 +1,6 @@
 //! One peer's lookups do not keep a node from forwarding those of another.
 
-use witness_wire::{LookupReply, LookupRequest};
+use witness_wire::LookupReply;
 
 use crate::harness::*;
 
@@ -18,13 +18,7 @@ fn send_lookup_to(
     announcement: VerifiedAnnouncement,
 ) {
     let header = CommitmentKey::from(&announcement.commitment).into();
-    let request = LookupRequest {
-        header,
-        hop_limit: 32,
-        skips_search: false,
-        pinned_root: None,
-        pinned_len: None,
-    };
+    let request = build_lookup_request(header, 32);
     let frame = Frame::Store(StoreMessage::LookupRequest(Box::new(request)));
     network.inject_frame(sender, target, frame).unwrap();
 }

@@ -2,7 +2,7 @@
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use witness_wire::{LookupReply, LookupRequest};
+use witness_wire::LookupReply;
 
 use crate::catch_up::{build_schedule, can_publish};
 use crate::harness::*;
@@ -108,13 +108,7 @@ fn assert_no_recall(has_honest_peer_lookups: bool, has_lost_data: bool) {
         network.call_store(2, |store, now| store.set_finalized_height(now, 2000));
         assert_eq!(network.get_store(2).count_commitments(), 0);
     }
-    let request = LookupRequest {
-        header: key.into(),
-        hop_limit: 1,
-        skips_search: false,
-        pinned_root: None,
-        pinned_len: None,
-    };
+    let request = build_lookup_request(key.into(), 1);
     for _ in 0..2 {
         network.enable_link_lookups(0, 1);
         if has_honest_peer_lookups {
@@ -157,13 +151,7 @@ fn assert_recall_beside_peer_without_lookups(is_paused: bool) {
     network.hosts[2].is_paused = is_paused;
     network.enable_link_lookups(0, 1);
     let header = CommitmentKey::from(&commitment).into();
-    let request = LookupRequest {
-        header,
-        hop_limit: 1,
-        skips_search: false,
-        pinned_root: None,
-        pinned_len: None,
-    };
+    let request = build_lookup_request(header, 1);
     let frame = Frame::Store(StoreMessage::LookupRequest(Box::new(request)));
     network.inject_frame(0, 1, frame).unwrap();
     network.advance_time(2000);
@@ -246,13 +234,7 @@ fn false_tombstone_is_an_offense_and_does_not_keep_a_wiped_node_from_recalling()
     let mut network = network.start();
     network.enable_lookups();
     let header = CommitmentKey::from(&block.commitment).into();
-    let request = LookupRequest {
-        header,
-        hop_limit: 1,
-        skips_search: false,
-        pinned_root: None,
-        pinned_len: None,
-    };
+    let request = build_lookup_request(header, 1);
     let frame = Frame::Store(StoreMessage::LookupRequest(Box::new(request)));
     network.inject_frame(0, 1, frame).unwrap();
 

@@ -1,7 +1,5 @@
 //! No second signature or choice after backups, on long round trips, or for a final height.
 
-use witness_wire::LookupRequest;
-
 use crate::catch_up::{build_schedule, can_publish};
 use crate::harness::*;
 use crate::header_roots::{get_delivered, post_root};
@@ -381,13 +379,7 @@ fn wiped_node_recalls_no_final_commitment_before_its_peers_have_connected() {
     network.hosts[0].disk.commitments.insert(key, *conflict);
     network.hosts[1].disk.finalized_height = Some(HEIGHT);
     network.hosts[2].disk.commitments.insert(key, *block);
-    let request = LookupRequest {
-        header: key.into(),
-        hop_limit: 2,
-        skips_search: false,
-        pinned_root: None,
-        pinned_len: None,
-    };
+    let request = build_lookup_request(key.into(), 2);
     let frame = Frame::Store(StoreMessage::LookupRequest(Box::new(request)));
     let request_recall = |network: &mut Network| {
         network.enable_lookups();

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 use witness_commitment::Announcement;
-use witness_wire::LookupRequest;
 
 use crate::harness::*;
 
@@ -138,13 +137,7 @@ fn block_is_recalled_after_its_damaged_root_was_pruned_unverified() {
     network.wait_until_ready(0);
     network.enable_lookups();
     let header = CommitmentKey::from(&block.commitment).into();
-    let request = LookupRequest {
-        header,
-        hop_limit: 1,
-        skips_search: false,
-        pinned_root: None,
-        pinned_len: None,
-    };
+    let request = build_lookup_request(header, 1);
     network
         .inject_frame(1, 0, Frame::Store(StoreMessage::LookupRequest(Box::new(request))))
         .unwrap();

@@ -21,16 +21,13 @@ pub fn build_roster(
     effective_height: u64,
     indexes: impl IntoIterator<Item = usize>,
 ) -> Roster {
-    let build_node = |index| RosterNode {
-        identity: get_identity(index),
-        address: format!("node{index}.test:7400"),
-        region: "europe".to_owned(),
-        uplink_mbit: 1000,
-        producers: Vec::new(),
-        private_peer_count: 0,
-        name: None,
-        is_archive: false,
-        is_gateway: false,
+    let build_node = |index| {
+        RosterNode::new(
+            get_identity(index),
+            format!("node{index}.test:7400"),
+            "europe".to_owned(),
+            1000,
+        )
     };
     let nodes = indexes.into_iter().map(build_node).collect();
     Roster { version, effective_height, nodes, ..Roster::default() }

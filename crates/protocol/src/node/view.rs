@@ -85,15 +85,6 @@ impl<S: ChunkScheme> Node<S> {
         self.topology.set_producer(now, self.is_producing_soon(now));
     }
 
-    /// Like [`Self::update_chain`], for turns of the current epoch.
-    pub fn update_schedule(
-        &mut self,
-        now: Timestamp,
-        update: &ScheduleUpdate,
-    ) -> Result<Vec<VersionedTurn>, ChainError> {
-        self.update_chain(now, &ChainView::from_schedule(self.get_chain_view().epoch, update))
-    }
-
     /// Resets what depends on the chain's height. Call it before the store's outputs are routed: a crash
     /// must not leave the new view with the former rosters, because the same view changes nothing again.
     fn apply_rollback(&mut self, now: Timestamp, previous_finalized_height: Option<u64>) {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::StreamExt;
-use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
+use indicatif::{HumanBytes, ProgressBar};
 use serde::Serialize;
 use witness_client::Client;
 use witness_client::history::RangeWitness;
@@ -19,9 +19,10 @@ use witness_commitment::Commitment;
 use witness_relay::files::read_text;
 
 use super::connection::ConnectionArguments;
-use super::output::{format_bytes, format_witness_count};
+use super::output::{create_progress_bar, format_bytes, format_witness_count};
 use super::transfer::{open_witness, stream_pieces};
 
+const PROGRESS_TEMPLATE: &str = "{wide_bar} {pos}/{len} witnesses, {msg}/s, {eta} left";
 const WITNESS_EXTENSION: &str = "witness";
 /// A relay looks up as many commitments in a second.
 const CONCURRENT_IMPORTS_MAX: usize = 16;
@@ -75,14 +76,6 @@ impl Summary {
     }
 }
 
-/// The bar draws on standard error, and only if that is a terminal.
-fn create_progress_bar(witness_count: u64) -> ProgressBar {
-    let template = "{wide_bar} {pos}/{len} witnesses, {msg}/s, {eta} left";
-    ProgressBar::new(witness_count)
-        .with_style(ProgressStyle::with_template(template).expect("the template is valid"))
-        .with_finish(ProgressFinish::AndClear)
-}
-
 pub async fn sync_witnesses(arguments: SyncArguments) -> Result<()> {
     let SyncArguments { first_height, last_height, output_directory, .. } = &arguments;
     ensure!(
@@ -98,7 +91,8 @@ pub async fn sync_witnesses(arguments: SyncArguments) -> Result<()> {
     client.check_health().await?;
     let describe_failure = || format!("cannot write {}", output_directory.display());
     fs::create_dir_all(output_directory).with_context(describe_failure)?;
-    let progress = create_progress_bar((last_height - first_height).saturating_add(1));
+    let progress =
+        create_progress_bar(PROGRESS_TEMPLATE, (last_height - first_height).saturating_add(1));
     let present_heights: Vec<u64> = headers
         .range(first_height..=last_height)
         .filter(|(_, header)| has_witness(output_directory, header))
@@ -204,7 +198,8 @@ pub async fn import_witnesses(arguments: ImportArguments) -> Result<()> {
     let client = arguments.connection.create_client()?;
     client.check_health().await?;
     let timeout = Duration::from_millis(arguments.timeout_ms);
-    let (progress, mut summary) = (create_progress_bar(paths.len() as u64), Summary::default());
+    let (progress, mut summary) =
+        (create_progress_bar(PROGRESS_TEMPLATE, paths.len() as u64), Summary::default());
     let import = async |path: &PathBuf| {
         let format_path = || path.display().to_string().replace(char::is_control, "?");
         import_file(&client, path, timeout).await.with_context(format_path)

@@ -45,17 +45,19 @@ pub struct GroupArguments {
 pub fn create_group(directory: &Path, group: GroupArguments, settings: NodeSettings) -> Result<()> {
     let is_empty = fs::read_dir(directory).map_or(true, |mut entries| entries.next().is_none());
     ensure!(is_empty, "{} is not empty: a group needs a directory of its own", directory.display());
-    let build_entry = |(index, address): (usize, &Address), role: &str| RosterNode {
+    let build_entry = |(index, address): (usize, &Address), role: &str| {
         // A placeholder, so that the arguments are validated before any file exists.
-        identity: SecretKey::from_bytes(rand::random()).get_public_key(),
-        address: address.to_string(),
-        region: group.region.clone(),
-        uplink_mbit: group.uplink_mbit,
-        producers: Vec::new(),
-        private_peer_count: 0,
-        name: Some(format!("{role}{}", index + 1)),
-        is_archive: false,
-        is_gateway: role == "gateway",
+        let identity = SecretKey::from_bytes(rand::random()).get_public_key();
+        RosterNode {
+            name: Some(format!("{role}{}", index + 1)),
+            is_gateway: role == "gateway",
+            ..RosterNode::new(
+                identity,
+                address.to_string(),
+                group.region.clone(),
+                group.uplink_mbit,
+            )
+        }
     };
     let gateways = group.gateways.iter().enumerate().map(|it| build_entry(it, "gateway"));
     let followers = group.followers.iter().enumerate().map(|it| build_entry(it, "follower"));

@@ -5,10 +5,18 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 use comfy_table::{Table, presets};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
 /// Like `println!`, but a closed pipe is an error and not a panic.
 pub fn print_line(text: impl Display) -> Result<()> {
     Ok(writeln!(io::stdout(), "{text}")?)
+}
+
+/// The bar draws on standard error, and only if that is a terminal.
+pub fn create_progress_bar(template: &str, total_count: u64) -> ProgressBar {
+    ProgressBar::new(total_count)
+        .with_style(ProgressStyle::with_template(template).expect("the template is valid"))
+        .with_finish(ProgressFinish::AndClear)
 }
 
 /// Aligns `rows` in columns, under `header` unless it is empty.

@@ -11,14 +11,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::{Bytes, BytesMut};
 use futures_util::Stream;
-use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use witness_client::WitnessStream;
 use witness_client::types::{CommitmentBody, Hash, PublicKey};
 use witness_relay::files::get_parent_directory;
 
 use super::connection::ConnectionArguments;
-use super::output::format_table;
+use super::output::{create_progress_bar, format_table};
 
+const PROGRESS_TEMPLATE: &str = "{wide_bar} {bytes}/{total_bytes} {bytes_per_sec}";
 /// A piece of the file stays in the L2 cache until it is written to the socket.
 const READ_BUFFER_BYTES: usize = 256 << 10;
 
@@ -66,7 +66,7 @@ pub async fn publish_witness(arguments: PublishArguments) -> Result<()> {
     let client = epoch.map(|epoch| client.with_epoch(epoch)).unwrap_or(client);
     let (witness_len, reader) =
         open_witness(&file).with_context(|| format!("cannot read {}", file.display()))?;
-    let body = stream_pieces(create_progress_bar(witness_len).wrap_read(reader));
+    let body = stream_pieces(create_progress_bar(PROGRESS_TEMPLATE, witness_len).wrap_read(reader));
     let commitment = client.publish_witness_stream(height, block_hash, witness_len, body).await?;
     connection.print_result(&commitment, format_commitment)
 }
@@ -161,21 +161,13 @@ fn read_piece(reader: &mut impl Read, pieces: &mut VecDeque<Bytes>) -> io::Resul
 }
 
 async fn copy_witness(mut witness: WitnessStream, output: impl Write) -> Result<()> {
-    let mut output = create_progress_bar(witness.witness_len).wrap_write(output);
+    let mut output = create_progress_bar(PROGRESS_TEMPLATE, witness.witness_len).wrap_write(output);
     // This hides the error's kind: unlike a cut listing, a cut witness is a failure.
     let describe_failure = |error| anyhow!("cannot write the witness: {error}");
     while let Some(bytes) = witness.read_bytes().await? {
         output.write_all(&bytes).map_err(describe_failure)?;
     }
     output.flush().map_err(describe_failure)
-}
-
-/// The bar draws on standard error, and only if that is a terminal.
-fn create_progress_bar(byte_count: u64) -> ProgressBar {
-    let template = "{wide_bar} {bytes}/{total_bytes} {bytes_per_sec}";
-    ProgressBar::new(byte_count)
-        .with_style(ProgressStyle::with_template(template).expect("the template is valid"))
-        .with_finish(ProgressFinish::AndClear)
 }
 
 fn format_commitment(body: &CommitmentBody) -> String {

@@ -41,7 +41,7 @@ async fn measure_disk(
 ) -> Result<Finding, Finding> {
     let report_failure = |problem| {
         let fix = "put data_directory on a working local SSD";
-        Check::Disk.report(Failed, format!("{}: {problem}: {fix}", directory.display()))
+        Check::Disk.build_finding(Failed, format!("{}: {problem}: {fix}", directory.display()))
     };
     let report_error = |error: io::Error| report_failure(format!("cannot write ({error})"));
     let space = rustix::fs::statvfs(directory).map_err(|error| report_error(error.into()))?;
@@ -54,7 +54,7 @@ async fn measure_disk(
             directory.display(),
             free_bytes >> 20
         );
-        return Err(Check::Disk.report(Skipped, message));
+        return Err(Check::Disk.build_finding(Skipped, message));
     }
     let file = Arc::new(tempfile::tempfile_in(directory).map_err(report_error)?);
     // Random bytes, because a file system may compress them.
@@ -64,7 +64,9 @@ async fn measure_disk(
     let mut measure_median = async |len: usize, count: usize| {
         let mut durations = Vec::new();
         for _ in 0..count {
-            wait_until_idle(relay).await.map_err(|reason| Check::Disk.report(Skipped, reason))?;
+            wait_until_idle(relay)
+                .await
+                .map_err(|reason| Check::Disk.build_finding(Skipped, reason))?;
             let (file, bytes) = (file.clone(), bytes.slice(..len));
             let write = timeout(WRITE_TIMEOUT, spawn_blocking(move || time_write(&file, &bytes)));
             let Ok(Ok(result)) = write.await else {
@@ -95,7 +97,7 @@ async fn measure_disk(
         free_bytes >> 20
     );
     let is_fit = measured_mib >= required_mib && fsync_duration <= FSYNC_DURATION_MAX;
-    Ok(if is_fit { Check::Disk.report(Passed, figures) } else { report_failure(figures) })
+    Ok(if is_fit { Check::Disk.build_finding(Passed, figures) } else { report_failure(figures) })
 }
 
 fn time_write(mut file: &File, bytes: &[u8]) -> io::Result<Duration> {

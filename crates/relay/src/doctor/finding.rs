@@ -45,7 +45,7 @@ pub struct Finding {
 }
 
 impl Check {
-    pub(crate) fn report(self, outcome: Outcome, message: impl Display) -> Finding {
+    pub(crate) fn build_finding(self, outcome: Outcome, message: impl Display) -> Finding {
         Finding { check: self, outcome, message: message.to_string() }
     }
 }

@@ -108,7 +108,7 @@ pub(super) async fn check_link_rates(
         };
         findings.push(match result {
             Ok(measurement) => measurement.evaluate_rate(check, declared_mbit, flows.is_empty()),
-            Err(reason) => check.report(Skipped, reason),
+            Err(reason) => check.build_finding(Skipped, reason),
         });
     }
     findings
@@ -138,11 +138,11 @@ impl Measurement {
         let best_mbit = if best_mbit > 0.0 { best_mbit } else { unfiltered_mbit.unwrap_or(0.0) };
         let rates = format!("{best_mbit:.0} Mbit/s measured, {declared_mbit} declared");
         let reason = if best_mbit >= PASSING_SHARE * declared_mbit {
-            return check.report(Passed, rates);
+            return check.build_finding(Passed, rates);
         } else if whole_round_count > 0 && best_mbit < PASSING_SHARE * capacity_mbit {
             let fix = "set uplink_mbit to the link's real rate, here and in the roster, or provide \
                        a faster link";
-            return check.report(Failed, format!("{rates}: {fix}"));
+            return check.build_finding(Failed, format!("{rates}: {fix}"));
         } else if whole_round_count > 0 {
             format!(
                 "the members can carry only {capacity_mbit:.0} Mbit/s: try again with more members, or \
@@ -157,7 +157,10 @@ impl Measurement {
              again when the network is less busy"
                 .to_owned()
         };
-        check.report(Skipped, format!("{declared_mbit} Mbit/s is unconfirmed, because {reason}"))
+        check.build_finding(
+            Skipped,
+            format!("{declared_mbit} Mbit/s is unconfirmed, because {reason}"),
+        )
     }
 }
 

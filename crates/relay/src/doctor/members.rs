@@ -102,7 +102,7 @@ pub(super) fn check_bans(banned_count: usize, member_count: usize) -> Option<Fin
         format_members(member_count)
     );
     let outcome = evaluate_unusable_share(banned_count, member_count);
-    (outcome != Passed).then(|| Check::Members.report(outcome, message))
+    (outcome != Passed).then(|| Check::Members.build_finding(outcome, message))
 }
 
 /// Returns the member's answer, and the session, on which padding may follow.
@@ -188,12 +188,12 @@ impl Survey {
             message += &format!(" ({}: {error})", addresses[0]);
         }
         if total_count == 0 {
-            return Check::Members.report(Skipped, self.explain_missing_answers());
+            return Check::Members.build_finding(Skipped, self.explain_missing_answers());
         }
         let fix = "check that they run, and this host's outbound firewall, routes and DNS";
         match evaluate_unusable_share(unreachable_count, total_count) {
-            Passed => Check::Members.report(Passed, message),
-            outcome => Check::Members.report(outcome, format!("{message}: {fix}")),
+            Passed => Check::Members.build_finding(Passed, message),
+            outcome => Check::Members.build_finding(outcome, format!("{message}: {fix}")),
         }
     }
 
@@ -212,11 +212,12 @@ impl Survey {
             format_members(answers.len())
         );
         let outcome = match get_least_offset(median) {
-            ..=CLOCK_OFFSET_MS_WARNING => return Check::Clock.report(Passed, message),
+            ..=CLOCK_OFFSET_MS_WARNING => return Check::Clock.build_finding(Passed, message),
             ..=CLOCK_OFFSET_MS_FAILURE => Warning,
             _ => Failed,
         };
-        Check::Clock.report(outcome, format!("{message}: synchronize it, for example with chrony"))
+        Check::Clock
+            .build_finding(outcome, format!("{message}: synchronize it, for example with chrony"))
     }
 
     /// Looks for a working connection of this identity that is not the local relay's, and for
@@ -261,7 +262,7 @@ impl Survey {
                 Err(second.explain_missing_answers())
             } else {
                 let message = format!("no second process is seen by {members}");
-                Ok(Check::Identity.report(Passed, message))
+                Ok(Check::Identity.build_finding(Passed, message))
             };
         };
         let message = format!(
@@ -271,6 +272,6 @@ impl Survey {
             member,
             source.as_deref().unwrap_or("an undisclosed address"),
         );
-        Ok(Check::Identity.report(Failed, message))
+        Ok(Check::Identity.build_finding(Failed, message))
     }
 }

@@ -83,9 +83,9 @@ impl<'a> Doctor<'a> {
             config.get_key_config(&self.files.producer_keys).list_missing_records()?;
         warnings
             .extend(config.describe_retention(&settings.identity, settings.latest_roster)?.warning);
-        findings.extend(warnings.iter().map(|it| Check::Configuration.report(Warning, it)));
+        findings.extend(warnings.iter().map(|it| Check::Configuration.build_finding(Warning, it)));
         if findings.iter().all(|finding| finding.check != Check::Configuration) {
-            findings.push(Check::Configuration.report(Passed, "the relay can start"));
+            findings.push(Check::Configuration.build_finding(Passed, "the relay can start"));
         }
         let members = self.list_members();
         let banned_count = members.iter().filter(|it| self.bans.contains(&it.identity)).count();
@@ -122,17 +122,19 @@ impl<'a> Doctor<'a> {
         let mut findings = vec![survey.check_reachability()];
         if survey.answers.is_empty() {
             let checks = [Identity, Clock, Address, LargePackets, Downlink, Uplink];
-            findings.extend(checks.map(|it| it.report(Skipped, survey.explain_missing_answers())));
+            findings.extend(
+                checks.map(|it| it.build_finding(Skipped, survey.explain_missing_answers())),
+            );
             return findings;
         }
         let identity = survey.check_identity(endpoint, relay).await;
-        findings.push(identity.unwrap_or_else(|reason| Identity.report(Skipped, reason)));
+        findings.push(identity.unwrap_or_else(|reason| Identity.build_finding(Skipped, reason)));
         findings.push(survey.check_clock());
         let [address, packets] =
             paths::check_paths(endpoint, network, relay, &survey.answers).await;
         if packets.outcome == Failed {
             let reason = "the measurement needs large packets: fix those first";
-            findings.extend([Downlink, Uplink].map(|check| check.report(Skipped, reason)));
+            findings.extend([Downlink, Uplink].map(|check| check.build_finding(Skipped, reason)));
         } else {
             let declared_mbit = self.get_settings().get_uplink_mbit().into();
             let answers = &survey.answers;
@@ -192,5 +194,5 @@ async fn check_running_relay(relay: &LocalRelay, findings: &[Finding]) -> Vec<Fi
         }
         Err(reason) => (Skipped, vec![reason]),
     };
-    messages.iter().map(|message| Check::Relay.report(outcome, message)).collect()
+    messages.iter().map(|message| Check::Relay.build_finding(outcome, message)).collect()
 }

@@ -71,10 +71,10 @@ pub(super) async fn check_paths(
     }
 
     let address_finding = match (&network.listen_address, bind_error) {
-        (None, _) => Check::Address.report(NotApplicable, "no member dials a private node"),
+        (None, _) => Check::Address.build_finding(NotApplicable, "no member dials a private node"),
         (_, Some(error)) => {
             let fix = "stop the program that uses the port, or change the address";
-            Check::Address.report(Failed, format!("{error:#}: {fix}"))
+            Check::Address.build_finding(Failed, format!("{error:#}: {fix}"))
         }
         (Some(address), None) => {
             check_dials(network, address, &survey, listener.map(|_| dialers.into_inner()))
@@ -84,13 +84,13 @@ pub(super) async fn check_paths(
     let members = format_members(answer_count);
     let packets_finding = match packet_errors.first() {
         _ if answer_count == 0 => {
-            Check::LargePackets.report(Skipped, survey.explain_missing_answers())
+            Check::LargePackets.build_finding(Skipped, survey.explain_missing_answers())
         }
         None => {
             let message = format!("full packets pass both ways with {members}");
-            Check::LargePackets.report(Passed, message)
+            Check::LargePackets.build_finding(Passed, message)
         }
-        Some(error) => Check::LargePackets.report(
+        Some(error) => Check::LargePackets.build_finding(
             select_outcome(packet_errors.len(), answer_count),
             format!(
                 "only small packets pass with {} of {members} ({error}): \
@@ -148,12 +148,14 @@ fn check_dials(
         return match dials.first() {
             Some((_, dial)) => {
                 let message = format!("{members} can dial {:.259}", dial.address);
-                Check::Address.report(Passed, message)
+                Check::Address.build_finding(Passed, message)
             }
             None if survey.answers.is_empty() => {
-                Check::Address.report(Skipped, survey.explain_missing_answers())
+                Check::Address.build_finding(Skipped, survey.explain_missing_answers())
             }
-            None => Check::Address.report(NotApplicable, "its peers list it as a private peer"),
+            None => {
+                Check::Address.build_finding(NotApplicable, "its peers list it as a private peer")
+            }
         };
     };
     let mut fix = format!(
@@ -167,7 +169,7 @@ fn check_dials(
         fix += "; members learn a new network.advertised_address only from the running relay";
     }
     let error_count = errors.len();
-    Check::Address.report(
+    Check::Address.build_finding(
         select_outcome(error_count, dial_count),
         format!("{error_count} of {members} cannot dial {address:.259} ({error}): {fix}"),
     )

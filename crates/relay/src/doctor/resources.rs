@@ -20,7 +20,7 @@ pub(super) fn check_resources(config: &Config) -> [Finding; 2] {
                 let fix = "mount /proc and /sys/fs/cgroup";
                 (Skipped, format!("cannot read the limits of this process ({error:#}): {fix}"))
             });
-            check.report(outcome, message)
+            check.build_finding(outcome, message)
         },
     )
 }

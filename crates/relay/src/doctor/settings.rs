@@ -39,7 +39,7 @@ impl NodeSettings<'_> {
         let group_warnings =
             list_roster_warnings(network, identity, *has_producer_key, *latest_roster);
         let warnings = warnings.into_iter().flatten().chain(group_warnings);
-        warnings.map(|it| Check::Configuration.report(Warning, it)).collect()
+        warnings.map(|it| Check::Configuration.build_finding(Warning, it)).collect()
     }
 
     pub(super) fn get_uplink_mbit(&self) -> u32 {
@@ -135,19 +135,21 @@ pub(crate) fn check_host(config: &Config, endpoint: &Endpoint) -> Vec<Finding> {
     if let Some(mbit) = config.network.uplink_mbit.filter(|mbit| *mbit > UPLINK_MBIT_MAX) {
         warnings.push(format!("network.uplink_mbit is {mbit}: expected Mbit/s, 1000 for 1 Gbit/s"));
     }
-    let findings = warnings.iter().map(|warning| Check::Configuration.report(Warning, warning));
+    let findings =
+        warnings.iter().map(|warning| Check::Configuration.build_finding(Warning, warning));
     findings.chain(check_kernel(endpoint)).chain(check_resources(config)).collect()
 }
 
 fn check_kernel(endpoint: &Endpoint) -> Vec<Finding> {
     let warnings = endpoint.list_warnings().iter().cloned().chain(check_file_limit());
-    let mut findings: Vec<_> = warnings.map(|it| Check::Kernel.report(Warning, it)).collect();
+    let mut findings: Vec<_> =
+        warnings.map(|it| Check::Kernel.build_finding(Warning, it)).collect();
     if !Path::new("/proc/sys/net/ipv4/tcp_slow_start_after_idle").exists() {
         let message = "cannot read net.ipv4.tcp_slow_start_after_idle: mount /proc/sys";
-        findings.push(Check::Kernel.report(Skipped, message));
+        findings.push(Check::Kernel.build_finding(Skipped, message));
     } else if findings.is_empty() {
         let message = "socket buffers, congestion control, slow start and open files";
-        findings.push(Check::Kernel.report(Passed, message));
+        findings.push(Check::Kernel.build_finding(Passed, message));
     }
     findings
 }

@@ -207,11 +207,6 @@ pub fn read_password_file(path: Option<&Path>) -> Result<Option<Password>> {
     path.map(Password::read).transpose()
 }
 
-/// Calls [`read_secret_key`] without a password.
-pub fn read_key_file(path: &Path) -> Result<SecretKey> {
-    read_secret_key(path, None)
-}
-
 /// Reads the key at `path`. Only an encrypted one needs `password`.
 pub fn read_secret_key(path: &Path, password: Option<&Password>) -> Result<SecretKey> {
     KeyFile::read(path)?.into_secret_key(path, password)
@@ -282,7 +277,7 @@ mod tests {
         let public_key = generate_key_file(&path).unwrap().get_public_key();
         assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
         assert!(generate_key_file(&path).is_err());
-        assert_eq!(read_key_file(&path).unwrap().get_public_key(), public_key);
+        assert_eq!(read_secret_key(&path, None).unwrap().get_public_key(), public_key);
         assert_eq!(fs::read_dir(&directory).unwrap().count(), 2, "the key and its marker");
     }
 
@@ -291,14 +286,14 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         fs::write(&file, format!("\u{feff}0X{}\r\n", "AB".repeat(32))).unwrap();
         let expected = SecretKey::from_bytes([0xab; 32]).get_public_key();
-        assert_eq!(read_key_file(file.path()).unwrap().get_public_key(), expected);
+        assert_eq!(read_secret_key(file.path(), None).unwrap().get_public_key(), expected);
     }
 
     #[test]
     fn does_not_quote_truncated_key_in_error() {
         let file = tempfile::NamedTempFile::new().unwrap();
         fs::write(&file, "ab".repeat(31)).unwrap();
-        let message = format!("{:#}", read_key_file(file.path()).err().unwrap());
+        let message = format!("{:#}", read_secret_key(file.path(), None).err().unwrap());
         assert!(message.contains("expected 64 hexadecimal digits") && !message.contains("abab"));
     }
 }

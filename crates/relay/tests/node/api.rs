@@ -206,7 +206,7 @@ async fn ends_a_wait_when_the_header_names_another_producer() {
 #[tokio::test]
 async fn streams_verified_bytes_early_and_aborts_if_the_rest_never_comes() {
     let mut network = Network::create_line(2);
-    let peer = TestPeer::admitted_by(&mut network[1]);
+    let peer = TestPeer::create_admitted(&mut network[1]);
     network.start_all().await;
     let (node, block) = (&network[1], Block::generate(1, 3 * CHUNK_LEN));
     let (announcement, chunks) = block.sign(&get_producer_key());

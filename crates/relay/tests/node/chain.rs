@@ -171,7 +171,7 @@ async fn schedule_apply_fails_and_names_the_heights_that_keep_a_higher_version()
 #[tokio::test]
 async fn pin_needs_the_length_where_both_sides_have_its_root() {
     let mut network = Network::create_line(2);
-    let peer = TestPeer::admitted_by(&mut network[0]);
+    let peer = TestPeer::create_admitted(&mut network[0]);
     network.start_all().await;
     let block = Block::generate(1, 200_000);
     let real = network[0].publish_witness(&block).await.unwrap().announcement.commitment;

@@ -166,7 +166,7 @@ async fn forms_a_managed_topology_from_a_roster_file() {
 #[tokio::test]
 async fn peer_that_never_reads_delays_no_other_peer() {
     let mut network = Network::create_line(2);
-    let peer = TestPeer::admitted_by(&mut network[0]);
+    let peer = TestPeer::create_admitted(&mut network[0]);
     network.start_all().await;
     let mut connection = peer.join_node(&network[0]).await;
     // Together these are more than the socket buffers of both sides hold.

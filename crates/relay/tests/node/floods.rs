@@ -36,7 +36,7 @@ async fn send_flood(connection: PeerConnection, message: &Message<RawChunk>) {
 async fn holds_no_replies_beyond_the_sync_budget() {
     let mut network = Network::create_line(2);
     network[0].config.storage.memory_cache_mib = 16;
-    let peer = TestPeer::admitted_by(&mut network[0]);
+    let peer = TestPeer::create_admitted(&mut network[0]);
     network.start_all().await;
     network[0].wait_for_log("the memory cache is allocated").await;
     let mut connection = peer.join_node(&network[0]).await;
@@ -91,7 +91,7 @@ async fn drains_few_request_bodies_for_clients_without_a_token() {
 async fn holds_one_frame_and_one_record_for_each_of_430_connections() {
     let mut network = Network::create(1);
     network[0].config.storage.memory_cache_mib = 1;
-    let peers: Vec<_> = (0..430).map(|_| TestPeer::admitted_by(&mut network[0])).collect();
+    let peers: Vec<_> = (0..430).map(|_| TestPeer::create_admitted(&mut network[0])).collect();
     network[0].start().await;
     let (initial_kib, mut connections) = (network[0].read_memory_kib("VmHWM"), Vec::new());
     let mut unfinished_frame = (CHUNK_LEN as u32).to_be_bytes().to_vec();
@@ -113,7 +113,7 @@ async fn holds_one_frame_and_one_record_for_each_of_430_connections() {
 #[tokio::test]
 async fn charges_the_bytes_after_the_last_known_field() {
     let mut network = Network::create(1);
-    let peer = TestPeer::admitted_by(&mut network[0]);
+    let peer = TestPeer::create_admitted(&mut network[0]);
     network[0].start().await;
     let mut connection = peer.dial_node(&network[0]).await;
     // A `Withdraw` of an unknown ID, which ends after 32 of these bytes.

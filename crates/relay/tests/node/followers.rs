@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use witness_relay::Config;
-use witness_relay::keys::read_key_file;
+use witness_relay::keys::read_secret_key;
 
 use crate::diagnosis::{run_command, wait_for_output};
 use crate::support::*;
@@ -25,7 +25,7 @@ fn create_network() -> Network {
     for (index, name) in (2..).zip(["gateway1", "gateway2", "follower1", "follower2"]) {
         let config = Config::load(&directory.join(name).join("config.toml")).unwrap();
         let node = &mut network[index];
-        node.identity = read_key_file(&config.identity_key_file).unwrap().get_public_key();
+        node.identity = read_secret_key(&config.identity_key_file, None).unwrap().get_public_key();
         node.config.identity_key_file = config.identity_key_file;
         node.config.network = config.network;
     }

@@ -26,7 +26,7 @@ async fn assert_read_conflicts(node: &TestNode, block: &Block) {
 #[tokio::test]
 async fn another_root_aborts_a_stream_and_refuses_every_read() {
     let mut network = Network::create_line(2);
-    let peer = TestPeer::admitted_by(&mut network[1]);
+    let peer = TestPeer::create_admitted(&mut network[1]);
     network.start_all().await;
     let (node, block) = (&network[1], Block::generate(1, 3 * CHUNK_LEN));
     let (announcement, chunks) = block.sign(&get_producer_key());
@@ -64,7 +64,7 @@ async fn read_names_the_signed_root_that_an_earlier_header_has_rejected() {
 #[tokio::test]
 async fn relay_with_a_lost_disk_delivers_only_the_root_that_was_read_and_needs_no_catch_up() {
     let (mut network, block) = (Network::create_line(2), Block::generate(1, 10));
-    let peer = TestPeer::admitted_by(&mut network[1]);
+    let peer = TestPeer::create_admitted(&mut network[1]);
     network.start_all().await;
     network[0].publish_witness(&block).await.unwrap();
     network[1].assert_delivers(&block).await;

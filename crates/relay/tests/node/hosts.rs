@@ -153,7 +153,7 @@ async fn dials_hundreds_of_host_names_at_once() {
 #[tokio::test]
 async fn accepts_every_known_peer_behind_an_address_that_other_nodes_have_exhausted() {
     let mut network = Network::create(1);
-    let peers: Vec<_> = (0..200).map(|_| TestPeer::admitted_by(&mut network[0])).collect();
+    let peers: Vec<_> = (0..200).map(|_| TestPeer::create_admitted(&mut network[0])).collect();
     network[0].start().await;
     let removed_key = SecretKey::from_bytes([9; 32]);
     let removed = Endpoint::new(&removed_key, PROTOCOL_VERSION, &get_chain_id(), None).unwrap();

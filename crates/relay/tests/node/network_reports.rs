@@ -11,7 +11,7 @@ use witness_protocol::Message;
 use witness_protocol::wire::{
     Accusation, BlockSummary, Hello, PROTOCOL_VERSION, QueryRefusal, Summary, Wait,
 };
-use witness_relay::keys::read_key_file;
+use witness_relay::keys::read_secret_key;
 use witness_relay::query::{QueryError, open_query};
 use witness_relay::transport::Endpoint;
 
@@ -23,7 +23,7 @@ fn create_endpoint(key: &SecretKey) -> Endpoint {
 }
 
 fn read_identity_key(node: &TestNode) -> SecretKey {
-    read_key_file(&node.directory.join(&node.config.identity_key_file)).unwrap()
+    read_secret_key(&node.directory.join(&node.config.identity_key_file), None).unwrap()
 }
 
 async fn deliver_block(nodes: &[TestNode], block: &Block) {

@@ -38,7 +38,7 @@ async fn request_padding(session: &mut Session, len: u32) -> Option<PaddingRefus
 async fn dials_only_the_own_address_of_an_admitted_identity_at_a_limited_rate() {
     let mut network = Network::create(1);
     let node = &mut network[0];
-    let (private_peer, configured_peer) = (TestPeer::admitted_by(node), TestPeer::generate());
+    let (private_peer, configured_peer) = (TestPeer::create_admitted(node), TestPeer::generate());
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
     tokio::spawn(async move { while listener.accept().await.is_ok() {} });
@@ -68,7 +68,7 @@ async fn dials_only_the_own_address_of_an_admitted_identity_at_a_limited_rate() 
 #[tokio::test]
 async fn refuses_padding_beside_witnesses_and_ends_a_flood_without_blame() {
     let mut network = Network::create_line(2);
-    let peer = TestPeer::admitted_by(&mut network[1]);
+    let peer = TestPeer::create_admitted(&mut network[1]);
     network.start_all().await;
     let (_, mut session) = send_probe(&peer, &network[1]).await.unwrap();
     for _ in 0..2 {

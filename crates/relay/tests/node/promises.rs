@@ -18,7 +18,7 @@ const WITNESS_LEN: usize = 20 * CHUNK_LEN;
 /// Starts a line of two nodes, of which node 1 also admits the returned peer.
 async fn start_with_peer() -> (Network, TestPeer) {
     let mut network = Network::create_line(2);
-    let peer = TestPeer::admitted_by(&mut network[1]);
+    let peer = TestPeer::create_admitted(&mut network[1]);
     network.start_all().await;
     (network, peer)
 }

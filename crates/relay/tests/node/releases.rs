@@ -132,7 +132,7 @@ async fn block_that_a_release_has_pruned_gets_no_second_witness_after_a_rollback
         let mut node = unpack_node(&archive);
         node.start().await;
         node.kill().await;
-        let peer = TestPeer::admitted_by(&mut node);
+        let peer = TestPeer::create_admitted(&mut node);
         node.start().await;
         let producer = get_other_key().get_public_key();
         let turns =

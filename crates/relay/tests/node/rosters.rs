@@ -13,16 +13,13 @@ use crate::support::peer::TestPeer;
 use crate::support::*;
 
 fn build_roster(network: &Network, version: u64, indexes: &[usize]) -> Roster {
-    let build_node = |index: &usize| RosterNode {
-        identity: network[*index].identity,
-        address: network[*index].get_peer_address().address.to_string(),
-        region: "eu".to_owned(),
-        uplink_mbit: 1000,
-        producers: Vec::new(),
-        private_peer_count: 0,
-        name: None,
-        is_archive: false,
-        is_gateway: false,
+    let build_node = |index: &usize| {
+        RosterNode::new(
+            network[*index].identity,
+            network[*index].get_peer_address().address.to_string(),
+            "eu".to_owned(),
+            1000,
+        )
     };
     Roster { version, nodes: indexes.iter().map(build_node).collect(), ..Roster::default() }
 }

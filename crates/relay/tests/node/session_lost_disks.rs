@@ -32,7 +32,7 @@ async fn serve_block(connection: &mut PeerConnection, block: &Block) {
 /// caught up from each other. The peer, which has a witness of either side, is disconnected.
 async fn lose_all_disks_after_a_read() -> (Network, TestPeer, Session, Block) {
     let (mut network, block) = (Network::create_line(2), Block::generate(1, 10));
-    let peer = TestPeer::admitted_by(&mut network[1]);
+    let peer = TestPeer::create_admitted(&mut network[1]);
     network.start_all().await;
     let session = Session::new(network[1].client.clone());
     session.put_schedule(&build_schedule()).await.unwrap();

@@ -37,7 +37,7 @@ fn copy_record(node: &TestNode, height: u64, stem: &str) -> PathBuf {
 }
 
 /// Like [`copy_record`], but removes `inode_hash`, so that the file counts as the original.
-fn place_record(node: &TestNode, height: u64, stem: &str) -> PathBuf {
+fn write_record(node: &TestNode, height: u64, stem: &str) -> PathBuf {
     let path = copy_record(node, height, stem);
     let database = redb::Database::open(&path).unwrap();
     let transaction = database.begin_write().unwrap();
@@ -74,13 +74,13 @@ async fn merges_and_retires_every_record_that_format_2_would_find_also_after_an_
     let mut node = create_node();
     node.config.signing_record_directory = Some("signed".into());
     let mut paths = vec![
-        place_record(&node, 1, &get_stem_in_directory()),
-        place_record(&node, 2, "producer.key"),
+        write_record(&node, 1, &get_stem_in_directory()),
+        write_record(&node, 2, "producer.key"),
         copy_record(&node, 3, "signed/renamed.key"),
-        place_record(&node, 4, "former/producer.key"),
+        write_record(&node, 4, "former/producer.key"),
     ];
     write_location(&node, 1, &paths[3]);
-    let linked = place_record(&node, 5, "linked/producer.key");
+    let linked = write_record(&node, 5, "linked/producer.key");
     paths.extend(write_location_attribute(&node, &linked).then_some(linked));
     // A directory in the place of a file's successor ends the conversion there, as a crash would.
     for path in paths.iter().rev() {
@@ -113,7 +113,7 @@ async fn merges_and_retires_every_record_that_format_2_would_find_also_after_an_
 async fn converts_no_copy_leftover_or_earlier_generation_but_an_import_keeps_their_blocks() {
     for cause in ["is a copy", "does not exist", "is not the record that it used last"] {
         let mut node = create_node();
-        let path = place_record(&node, 1, "producer.key");
+        let path = write_record(&node, 1, "producer.key");
         match cause {
             "is a copy" => _ = copy_record(&node, 1, "producer.key"),
             "does not exist" => node.config.signing_record_directory = Some("signed".into()),
@@ -131,8 +131,8 @@ async fn a_record_that_cannot_be_retired_does_not_replace_a_lost_one() {
     enforce_file_modes();
     let mut node = create_node();
     let directory = node.directory.join("secrets");
-    place_record(&node, 1, "secrets/producer.key");
-    place_record(&node, 2, &get_stem_in_directory());
+    write_record(&node, 1, "secrets/producer.key");
+    write_record(&node, 2, &get_stem_in_directory());
     fs::rename(node.directory.join("producer.key"), directory.join("producer.key")).unwrap();
     node.config.producer_key_files = vec![directory.join("producer.key")];
     node.config.signing_record_directory = Some("signed".into());
@@ -161,7 +161,7 @@ async fn a_key_that_format_2_has_used_is_not_unused() {
 #[tokio::test]
 async fn final_heights_below_the_first_entry_stay_closed_until_an_import() {
     let mut node = create_node();
-    place_record(&node, 101, "producer.key");
+    write_record(&node, 101, "producer.key");
     node.start_ready().await;
     assert_eq!(try_publish(&node, &build_block(100)).await.1, "height_closed");
     node.publish_witness(&Block::generate(101, 10)).await.unwrap();

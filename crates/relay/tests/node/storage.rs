@@ -39,17 +39,12 @@ async fn store_blocks(network: &Network, count: u64) -> Vec<Block> {
 async fn keeps_schedule_roster_finality_evidence_and_witness_after_sigkill() {
     let mut network = Network::start_line(1).await;
     let (node, block) = (&mut network[0], Block::generate(7, WITNESS_LEN));
-    let nodes = vec![RosterNode {
-        identity: node.identity,
-        address: node.get_peer_address().address.to_string(),
-        region: "eu".to_owned(),
-        uplink_mbit: 1000,
-        producers: Vec::new(),
-        private_peer_count: 0,
-        name: None,
-        is_archive: false,
-        is_gateway: false,
-    }];
+    let nodes = vec![RosterNode::new(
+        node.identity,
+        node.get_peer_address().address.to_string(),
+        "eu".to_owned(),
+        1000,
+    )];
     let roster = Roster { version: 4, nodes, ..Roster::default() };
     node.client.put_roster(&roster).await.unwrap();
     let announcement = node.publish_witness(&block).await.unwrap().announcement;
@@ -165,7 +160,7 @@ async fn never_serves_a_damaged_chunk_and_a_repeated_publish_restores_it() {
     let commitment = node.publish_witness(&block).await.unwrap().announcement.commitment;
     node.kill().await;
     edit_file(&node.wait_for_body_file(&block).await, |content| content[2 * CHUNK_LEN] ^= 1);
-    let peer = TestPeer::admitted_by(node);
+    let peer = TestPeer::create_admitted(node);
     node.start().await;
     let mut connection = peer.dial_node(node).await;
     let id = commitment.compute_id();
@@ -300,7 +295,7 @@ async fn restart_after_publish(block: &Block) -> (Network, PeerConnection) {
     let mut network = Network::start_line(1).await;
     network[0].publish_witness(block).await.unwrap();
     network[0].stop().await;
-    let peer = TestPeer::admitted_by(&mut network[0]);
+    let peer = TestPeer::create_admitted(&mut network[0]);
     network[0].config.log.filter = "debug".to_owned();
     network[0].start().await;
     let connection = peer.join_node(&network[0]).await;

@@ -36,17 +36,8 @@ fn get_address(index: usize) -> String {
 }
 
 fn build_roster(version: u64, node_count: usize, signers: &[usize]) -> Roster {
-    let build_node = |index| RosterNode {
-        identity: get_identity(index),
-        address: get_address(index),
-        region: "europe".to_owned(),
-        uplink_mbit: 1000,
-        producers: Vec::new(),
-        private_peer_count: 0,
-        name: None,
-        is_archive: false,
-        is_gateway: false,
-    };
+    let build_node =
+        |index| RosterNode::new(get_identity(index), get_address(index), "europe".to_owned(), 1000);
     let nodes = (0..node_count).map(build_node).collect();
     let mut roster = Roster { version, nodes, ..Roster::default() };
     signers.iter().for_each(|index| sign_roster(&mut roster, &get_chain_id(), &get_key(*index)));

@@ -193,7 +193,10 @@ impl<'a> BreakdownBuilder<'a> {
             for (name, time_us) in parts.inspect(|_| count += 1.0).flatten() {
                 *times.entry(name).or_default() += time_us as f64 / 1000.0;
             }
-            times.into_iter().map(|(name, total_ms)| (name, round(total_ms / count))).collect()
+            times
+                .into_iter()
+                .map(|(name, total_ms)| (name, round_to_hundredths(total_ms / count)))
+                .collect()
         };
         let activities =
             || journeys.iter().filter_map(|it| Some((it.block, it.timeline?.1.activity?)));
@@ -211,10 +214,10 @@ impl<'a> BreakdownBuilder<'a> {
             delivery_ms: compute_means(Journey::divide_delivery),
             upload_ms: compute_means(Journey::divide_upload),
             host_ms: compute_means(Journey::list_host_times),
-            frame_count: round(
+            frame_count: round_to_hundredths(
                 activities().map(|(_, it)| it.frame_count as f64).sum::<f64>() / count,
             ),
-            sent_copies: round(sent_copies.sum::<f64>() / count),
+            sent_copies: round_to_hundredths(sent_copies.sum::<f64>() / count),
             uplink_min_mbit: find_min_mbit(0),
             downlink_min_mbit: find_min_mbit(1),
         }
@@ -229,8 +232,9 @@ impl<'a> BreakdownBuilder<'a> {
         let typical_ms = self.measure_shares(timely_majority.iter()).delivery_ms;
         let describe = |journey: &Journey| {
             let shares = self.measure_shares([journey].into_iter());
-            let excesses = (shares.delivery_ms.iter())
-                .map(|(name, ms)| (name.clone(), round(ms - typical_ms.get(name).unwrap_or(&0.0))));
+            let excesses = (shares.delivery_ms.iter()).map(|(name, ms)| {
+                (name.clone(), round_to_hundredths(ms - typical_ms.get(name).unwrap_or(&0.0)))
+            });
             Laggard {
                 block_index: plan.blocks[journey.block].index,
                 node: journey.node,
@@ -283,6 +287,6 @@ fn convert_to_ms(time_us: u64) -> f64 {
 }
 
 /// Keeps `report.json` short.
-fn round(value: f64) -> f64 {
+fn round_to_hundredths(value: f64) -> f64 {
     (value * 100.0).round() / 100.0
 }

@@ -40,7 +40,7 @@ pub fn report_history(history: &History, output_directory: &Path) -> Result<Exit
     Ok(if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn to_mib(byte_count: u64) -> f64 {
+fn convert_to_mib(byte_count: u64) -> f64 {
     byte_count as f64 / f64::from(1 << 20)
 }
 

@@ -2,7 +2,7 @@
 
 use witness_checker::{BlockReport, Exemption, FollowerGroupReport, Report};
 
-use super::{format_latency, format_optional, to_mib};
+use super::{convert_to_mib, format_latency, format_optional};
 
 /// report.json lists the rest.
 const PRINTED_VIOLATION_COUNT_MAX: usize = 20;
@@ -30,7 +30,7 @@ pub fn format_block_cells(block: &BlockReport) -> [String; 9] {
     [
         block.index.to_string(),
         block.producer.to_string(),
-        format!("{:.2}", to_mib(block.witness_len)),
+        format!("{:.2}", convert_to_mib(block.witness_len)),
         block.due_node_count.to_string(),
         format!("{:.0}", block.floor_ms),
         format_latency(block.two_thirds_ms),

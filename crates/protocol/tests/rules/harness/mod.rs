@@ -32,12 +32,26 @@ pub const HEADER_DEADLINE_MS: u64 = 250;
 /// The node that the initial schedule names for every height.
 pub const PRODUCER: usize = 0;
 
-pub trait Finalize {
+pub trait UpdateChain {
     /// Sends the finality `height` in the current epoch. The schedule must reach it.
     fn set_finalized_height(&mut self, now: Timestamp, height: u64);
+    /// Sends the turns of `update` in the current epoch.
+    fn update_schedule(
+        &mut self,
+        now: Timestamp,
+        update: &ScheduleUpdate,
+    ) -> Result<Vec<VersionedTurn>, ChainError>;
 }
 
-impl Finalize for Node<Blake3Chunks> {
+impl UpdateChain for Node<Blake3Chunks> {
+    fn update_schedule(
+        &mut self,
+        now: Timestamp,
+        update: &ScheduleUpdate,
+    ) -> Result<Vec<VersionedTurn>, ChainError> {
+        self.update_chain(now, &ChainView::from_schedule(self.get_chain_view().epoch, update))
+    }
+
     fn set_finalized_height(&mut self, now: Timestamp, height: u64) {
         let view = ChainView::from_finality(self.get_chain_view().epoch, height);
         self.update_chain(now, &view).unwrap();

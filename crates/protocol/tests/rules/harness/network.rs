@@ -69,15 +69,8 @@ impl Network {
 
     pub fn build_roster(version: u64, members: impl Iterator<Item = usize>) -> Arc<Roster> {
         let nodes = members.map(|node| RosterNode {
-            identity: get_identity(node),
-            address: format_address(node),
-            region: "eu".into(),
-            uplink_mbit: 1000,
             producers: vec![get_producer_key(node).get_public_key()],
-            private_peer_count: 0,
-            name: None,
-            is_archive: false,
-            is_gateway: false,
+            ..RosterNode::new(get_identity(node), format_address(node), "eu".into(), 1000)
         });
         Arc::new(Roster { version, nodes: nodes.collect(), ..Roster::default() })
     }

@@ -49,7 +49,7 @@ impl TestPeer {
     }
 
     /// Creates a peer that `node` admits from its next start on.
-    pub fn admitted_by(node: &mut TestNode) -> Self {
+    pub fn create_admitted(node: &mut TestNode) -> Self {
         let peer = Self::generate();
         node.config.network.private_peers.push(peer.identity);
         peer
