@@ -31,8 +31,33 @@ The bitmap is a hint. A wrong one costs a timeout, and then the ordinary query f
 | Stored witnesses did not count toward the window, but their copies in memory were renewed. They filled a cache of 32 MiB, and 7 of 168 ranges timed out at their first witness | They count while they are in memory |
 | The tenth of the link that old witnesses keep delayed live blocks | A prefetch requests nothing while the only live download can fill the link and is within its deadline |
 
-Requests that are in flight when a live block starts still delay it: by 25 to 35 ms in the simulator, and by up to 160 ms on the busy machine, at the archive that serves the range.
-No block was late. Fewer requests in flight would reduce that, and the rate of the range with it.
+### Requests in flight
+
+A live block waits for the replies that are open when it starts. The ordinary window is the round trip and 40 ms of the link, and all of that waited at the archive.
+A prefetch now gets the round trip, the event loop's delay and a quarter of `queue_us`, 5 ms. A small witness counts with its length, and not as a whole chunk.
+The figures are simulated: `history/large-range` with seeds 1 and 2, against the same run without its sync.
+
+| Queue of a prefetch, ms | Delay of the five live blocks, ms | The range, s |
+|--:|--:|--:|
+| 40 | 21 to 74 | 11.6, 11.4 |
+| 10 | 0 to 4 | 11.5, 11.4 |
+| **5** | -1 to 0 | 11.6, 11.4 |
+| 2.5 | -2 to 1 | 11.9, 11.6 |
+
+At a round trip of 20 ms, the delay fell from 25 to 39 ms to 5 to 10. What is on the path cannot be recalled. Cancelling the open requests was not built:
+the only frame for it is a forecast, and its rejects count as refusals.
+
+### Which block a range reads
+
+A height without a header in the request first meant the relay's only header there. A relay that had missed a reorg then returned the abandoned block.
+Refusing only after a rollback, or beside a second header, left that case open. Headers have no parent hash, so no rule at the relay can close it.
+The request now needs a header for each height. That removed the selection, and the error `ambiguous_block`.
+
+### Memory
+
+A new relay that read 64,000 witnesses in one call peaked at 550 to 596 MiB, of which 130 appeared in the first three seconds. `heaptrack` showed the records of the request's headers:
+they are deferred, so all 64,000 were one commit, at 1.5 KiB each. Any call that posts headers now awaits a commit after each 2,048, and the peak is 448 to 456 MiB, from 411 to 417 before the call.
+`malloc_trim` after large commits gained nothing. Posting the headers as the reader advances was not tried: each would replace the latest header, by which the relay ranks live blocks.
 
 ## Finality before the read
 
@@ -56,6 +81,7 @@ A 0.4.0 node that is offered a roster with the field keeps its own and warns. In
 - **It also defers finality at a height without a known block,** and catches up again in a new epoch. An independent check had found archives that were cut off,
   or down during a rollback, with a gap that `status` did not show.
 - **The marker `bodies/archive` keeps it an archive.** Otherwise one wrong roster would evict everything.
+- **It counts a missing witness at once,** unless that is live. It first counted from the first attempt, 5 s later, so a wiped archive showed 0. Before it has caught up, 0 is `null`.
 - **The delay between attempts grows fourfold,** so witnesses that nobody holds cause ever fewer searches.
 
 The limit of the syncs in `history/archives` is 15 s. The first guess was 9 s, and seeds took up to 8.8 s.
@@ -70,9 +96,7 @@ the pages of the load. Without those reports, and with `malloc_trim`, it takes 2
 
 ## What is left
 
-- A stored header has no epoch, so after any rollback a range needs `headers` for its final heights. Before that rule, it returned the abandoned branch at a relay that had missed the rollback.
-- A new relay that reads 64,000 witnesses in one call peaks at 541 MiB, and at 471 in four. After the first 16,000 it counts about 40 bytes of its peers' frames as useless
-  for each witness. Neither has been traced.
+- After the first 16,000 witnesses of a range, the reader counts about 40 bytes of its peers' frames as useless for each. That has not been traced.
 - A joining node reaches 131,072 heights back, the size of the commitment store, and a schedule holds 65,536 turns. An archive keeps all its commitments in memory, 1.6 KiB each.
 - One connection carries about 40 MB/s at a round trip of 100 ms, the limit of its socket buffer, and 64 small witnesses per round trip.
 - No range has run between hosts.

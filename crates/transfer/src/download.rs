@@ -11,6 +11,7 @@ use crate::priority::Class;
 use crate::scheduler::{Download, Scheduler, get_core_wait_us};
 use crate::table::Table;
 use crate::transfer::Transfer;
+use crate::transfers::history::{compute_window_share, is_prefetch_paused};
 
 /// A download is finishing once it lacks at most one chunk in this many.
 const FINISHING_DIVISOR: u32 = 32;
@@ -34,8 +35,7 @@ pub(crate) fn request_chunks<S: ChunkScheme>(
     }
     let ids: Vec<_> =
         table.list_transfers().iter().filter(|it| !it.is_complete()).map(|it| it.id).collect();
-    let is_prefetch_paused =
-        crate::transfers::history::is_prefetch_paused(now, &live_ids, table, outbox);
+    let is_prefetch_paused = is_prefetch_paused(now, &live_ids, table, outbox);
     for id in ids {
         let has_memory = table.bodies.find_body(&id).is_some();
         let Some(transfer) = table.find_transfer_mut(&id) else { continue };
@@ -59,6 +59,7 @@ pub(crate) fn request_chunks<S: ChunkScheme>(
                 id,
                 availability: &transfer.availability,
                 is_live: transfer.lifecycle.is_live(),
+                window_share: compute_window_share(transfer, outbox),
             };
             for (peer, indexes) in
                 scheduler.select_requests(now, &download, &outbox.links, &outbox.timing)

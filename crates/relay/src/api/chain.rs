@@ -18,6 +18,8 @@ use crate::engine_handle::RelayNode;
 
 /// Headers applied in one hold of the core's lock, so that a long list does not stall the driver.
 const HEADERS_PER_UPDATE: usize = 256;
+/// Headers that one commit stores. Each takes 1.5 KiB until then, and a live block's commitment waits for them.
+const HEADERS_PER_COMMIT: usize = 2048;
 /// Headers that one commit finalizes. A live block's commitment waits for the removal of their rows.
 const HEADERS_PER_FINALIZATION: usize = 1024;
 /// Lets live blocks pass between two batches. A yield would take the engine's lock again at once.
@@ -90,6 +92,10 @@ impl Api {
         for (index, batch) in headers.chunks(HEADERS_PER_UPDATE).enumerate() {
             if index > 0 {
                 tokio::time::sleep(HEADER_BATCH_PAUSE).await;
+            }
+            if (index + 1).is_multiple_of(HEADERS_PER_COMMIT / HEADERS_PER_UPDATE) {
+                // A header needs no disk, and `status` reports the error.
+                _ = self.sync_records().await;
             }
             self.relay.engine.update_node(|node, now| {
                 // A rollback may have intervened.

@@ -99,6 +99,13 @@ async fn wait_for_commitment(
     loop {
         match api.relay.engine.update_node(|node, now| node.prepare_import(now, block, supplied)) {
             Ok(accepted) => return Ok(accepted),
+            Err(state @ WitnessState::AwaitingCommitment)
+                if supplied.is_some() && Instant::now() >= deadline =>
+            {
+                let message = "the signature is valid, but the relay is still asking its peers for a \
+                               conflicting commitment: repeat the import, or raise timeout_ms";
+                return Err(ApiError::new(Cause::CommitmentNotAvailable(state), message));
+            }
             Err(state) if state.is_terminal() || Instant::now() >= deadline => {
                 return Err(ApiError::commitment_not_available(state, None));
             }

@@ -289,6 +289,17 @@ async fn import_restores_a_witness_that_no_node_knows_only_from_the_signed_bytes
 }
 
 #[tokio::test]
+async fn import_that_times_out_with_a_valid_signature_names_the_lookup() {
+    let (network, block) = (Network::start_line(2).await, Block::generate(1, 1000));
+    network[0].client.put_finalized(1).await.unwrap();
+    let signature = block.sign(&get_producer_key()).0.signature;
+    let request = format!("PUT /v1/history/1/{}?timeout_ms=0&signature={signature}", block.hash);
+    let response = network[0].send_request(&request, block.witness.clone()).await;
+    let message = response.json["message"].to_string();
+    assert!(response.status == 404 && message.contains("raise timeout_ms"), "{message}");
+}
+
+#[tokio::test]
 async fn sync_command_resumes_and_its_directory_can_be_imported() {
     let (source, blocks) = (Network::start_line(1).await, generate_blocks(9));
     publish_blocks(&source[0], &blocks).await;

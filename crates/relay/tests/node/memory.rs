@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use serde_json::json;
+use witness_client::types::Header;
+
 use crate::support::*;
 
 #[tokio::test]
@@ -53,4 +56,22 @@ async fn relay_without_peers_has_no_backlog() {
         let publish = network[0].publish_witness(&block);
         tokio::time::timeout(Duration::from_secs(30), publish).await.unwrap().unwrap();
     }
+}
+
+/// The request and its headers take about 50 MiB. In one commit, their records would take 100 MiB more.
+#[tokio::test]
+async fn headers_of_the_longest_range_are_stored_in_bounded_batches() {
+    let mut network = Network::create(1);
+    network[0].config.storage.memory_cache_mib = 4;
+    network.start_all().await;
+    network[0].wait_for_log("the memory cache is allocated").await;
+    let (initial_kib, header) =
+        (network[0].read_memory_kib("VmHWM"), Block::generate(1, 1).get_header());
+    let headers = Vec::from_iter((1..=65_536).map(|height| Header { height, ..header }));
+    let body = json!({"first_height": 1, "last_height": 65_536, "headers": headers}).to_string();
+    assert_eq!(network[0].send_request("POST /v1/sync?timeout_ms=0", body).await.status, 404);
+    // This commits the deferred records.
+    network[0].client.put_finalized(0).await.unwrap();
+    let added_mib = (network[0].read_memory_kib("VmHWM") - initial_kib) >> 10;
+    assert!(added_mib < 90, "added_mib is {added_mib}");
 }

@@ -33,16 +33,18 @@ pub(crate) struct Download<'a> {
     pub id: CommitmentId,
     pub availability: &'a Availability,
     pub is_live: bool,
+    /// The part of the window that it may fill while no download is live.
+    pub window_share: f64,
 }
 
 impl Scheduler {
     /// Returns the room in the window. Background downloads get a tenth beside live ones.
-    fn get_room(&self, is_live: bool) -> f64 {
+    fn get_room(&self, download: &Download) -> f64 {
         let [live_load, background_load] = self.loads;
-        match (is_live, self.has_live_download) {
+        match (download.is_live, self.has_live_download) {
             (true, _) => 1.0 - live_load,
             (false, true) => BACKGROUND_WINDOW_SHARE - background_load,
-            (false, false) => 1.0 - live_load - background_load,
+            (false, false) => download.window_share - live_load - background_load,
         }
     }
 
@@ -52,7 +54,7 @@ impl Scheduler {
 
     /// Returns the chunks of `download` that an open request still covers.
     fn list_pending(&self, download: &Download, links: &Links, timing: &Timing) -> PendingChunks {
-        let Download { id, availability, is_live } = *download;
+        let Download { id, availability, is_live, .. } = *download;
         // For the last chunks the downlink is idle, and every delay adds to the witness's own.
         let window_count = (timing.queue_us as f64 / links.get_download_chunk_us())
             .min(f64::from(availability.get_chunk_count()) * LAST_CHUNKS_SHARE_MAX);
@@ -110,7 +112,7 @@ impl Scheduler {
         pending: &ChunkSet,
         links: &Links,
     ) -> Vec<u32> {
-        let Download { id, availability, is_live } = *download;
+        let Download { id, availability, is_live, .. } = *download;
         let (link, server) = (&links[peer], &self.servers[peer]);
         let exchange = availability.find_exchange(peer).expect("a supplier has an exchange");
         let chunk_count = availability.get_chunk_count();
@@ -185,7 +187,7 @@ impl Scheduler {
         links: &Links,
         timing: &Timing,
     ) -> Vec<(PeerKey, Vec<u32>)> {
-        let Download { id, availability, is_live } = *download;
+        let Download { id, availability, is_live, .. } = *download;
         let missing_count = f64::from(availability.get_missing_count());
         // The replies to a starved node wait for its own cores, and not at its peers.
         let is_starved = links.is_starved() && !links.is_downlink_congested();
@@ -194,7 +196,7 @@ impl Scheduler {
         let batched_count = if self.has_backlog { 0 } else { availability.get_missing_count() };
         let batch_len = compute_batch_len(batched_count, links);
         let room_min = REFILL_SHARE * (1.0 - 1.0 / queue_factor);
-        if self.get_room(is_live) <= if is_live { room_min } else { 0.0 } {
+        if self.get_room(download) <= if is_live { room_min } else { 0.0 } {
             return Vec::new();
         }
         let peers = self.list_askable_peers(download, links);
@@ -214,7 +216,7 @@ impl Scheduler {
             * queue_factor;
         let remaining_us = missing_count * links.get_download_chunk_us() + queue_us_max;
         let class = if is_live { RequestClass::Live } else { RequestClass::Background };
-        while self.get_room(is_live) > 0.0
+        while self.get_room(download) > 0.0
             && let Some(holder) = select_holder(&mut holders, batch_len, queue_us_max, remaining_us)
         {
             let needs_second_peer = self.can_hedge && !holder.is_proven;

@@ -54,7 +54,7 @@ impl Fixture {
         let Self { scheduler, availability, links, timing, .. } = self;
         availability.release_offers(now);
         scheduler.expire_requests(now, &[ID], false, links, timing);
-        let download = Download { id: ID, availability, is_live: true };
+        let download = Download { id: ID, availability, is_live: true, window_share: 1.0 };
         scheduler.select_requests(now, &download, links, timing)
     }
 

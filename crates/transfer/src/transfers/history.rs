@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use witness_commitment::CommitmentId;
+use witness_commitment::{CHUNK_LEN, CommitmentId};
 use witness_commitment_store::{BlockId, CommitmentStore};
 use witness_primitives::{PeerKey, Timestamp};
 use witness_wire::{ChunkScheme, ChunkSummary, LinkReport, Progress};
@@ -10,6 +10,30 @@ use witness_wire::{ChunkScheme, ChunkSummary, LinkReport, Progress};
 use super::Transfers;
 use crate::outbox::{Outbox, Output};
 use crate::table::Table;
+use crate::transfer::Transfer;
+
+/// The part of `queue_us` that the requests of a prefetch may wait at their holders. About that long
+/// passes between a live block's announcement and its first chunks.
+const PREFETCH_QUEUE_SHARE: f64 = 0.25;
+
+/// Returns the part of the request window that `transfer` may fill. A new live block waits for all replies
+/// that are open, so those of a prefetch cover only the round trip and a short queue.
+pub(crate) fn compute_window_share<S: ChunkScheme>(transfer: &Transfer, outbox: &Outbox<S>) -> f64 {
+    if !transfer.lifecycle.is_prefetch {
+        return 1.0;
+    }
+    let Outbox { links, timing, .. } = outbox;
+    // The window counts each request as a whole chunk.
+    let chunk_share = transfer.get_commitment().witness_len as f64
+        / (f64::from(transfer.get_chunk_count()) * CHUNK_LEN as f64);
+    let queue_us = timing.queue_us as f64 * PREFETCH_QUEUE_SHARE;
+    let get_share = |peer| {
+        let period_us = (links[peer].get_rtt_us() + links.get_loop_delay_us()) as f64 + queue_us;
+        let request_count = period_us / (links.get_download_chunk_us() * chunk_share);
+        request_count * links.get_request_load(&links[peer], timing)
+    };
+    transfer.availability.list_suppliers().map(get_share).fold(0.0, f64::max).min(1.0)
+}
 
 /// Returns true if a prefetch requests nothing now, because the only live download can fill the downlink
 /// and is within its deadline. Otherwise it gets the share of any other old witness, so it never starves.
