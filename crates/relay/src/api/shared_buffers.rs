@@ -18,12 +18,11 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use witness_client::types::{BufferBody, BufferRequest};
 use witness_commitment::{CHUNK_LEN, Hash, VerifiedChunk};
 use witness_os::shared_memory::{create_sealed_memory, send_descriptor};
+use witness_primitives::MIB;
 
 use super::extract::JsonBody;
 use super::{ApiError, ApiState, Cause};
 use crate::panics::spawn_task;
-
-const MIB: u64 = 1 << 20;
 
 pub(super) struct SharedBuffers {
     capacity_mib: u32,
