@@ -28,6 +28,7 @@ mod stored_body;
 mod sync;
 mod upload;
 mod waiters;
+mod warnings;
 mod witness_body;
 
 use std::sync::Arc;
