@@ -58,6 +58,7 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [corpus](corpus.md) | Generated scenarios replace tuning on named ones |
 | [checker](checker.md), [sweep](sweep.md), [testnet](testnet.md), [fuzzing](fuzzing.md) | How the promises and the parsers are tested |
 | [crates-and-ci](crates-and-ci.md) | The daemon's crates reach the core through one trait each; where the time of CI goes |
+| [source-size](source-size.md) | The lines of the product by feature; the target of 39,000 was missed, and not through copies or dead code |
 | [host-series](host-series.md), [peer-benchmarks](peer-benchmarks.md) | How runs on hosts, and other systems, are measured |
 | [hosts-401](hosts-401.md) | What makes blocks late on many real hosts: a producer with 400 recipients, and starved receivers |
 | [backpressure](backpressure.md) | What a producer does with a backlog, and why nodes evicted unread witnesses |
