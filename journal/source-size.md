@@ -15,7 +15,7 @@ the scheduler, count as the rest. So the features' figures are lower bounds, and
 | Part | Files | 0.4.0 | 0.5.0 |
 |---|---|--:|--:|
 | Network report | `network_report`, `html`, `cli/network*`, `query/{mod,summary}`, `node/queries`, `wire/query` | | 2,185 / 1,944 |
-| History and sync | each `history` and `archive`, `strategy/archives`, `backfill`, `holdings`, `api/{import,sync}`, `storage/retention` | | 2,059 / 2,059 |
+| History and sync | each `history` and `archive`, `strategy/archives`, `backfill`, `holdings`, `api/{import,sync}`, `storage/retention` | | 2,090 / 2,090 |
 | Doctor | `doctor`, `cgroups`, `query/probe`, `wire/probe`; formerly `config_warnings` | 39 / 39 | 1,886 / 1,870 |
 | Timelines | `timelines`, `wait_meter`, `cli/timeline`, `delay_cause`, `host_usage`, `transfer/probe` | 412 / 301 | 1,154 / 937 |
 | Access and keys | `api/access`, `keystore`, `web3signer`, `tokens` | | 848 / 833 |
@@ -23,15 +23,15 @@ the scheduler, count as the rest. So the features' figures are lower bounds, and
 | Embedding | `relay/{handle,error}`, `api/direct`, `os/threads` | | 561 / 530 |
 | Followers | each `followers`, `init_group`, `observer_load` | | 370 / 346 |
 | Shared buffers | `shared_buffer`, `shared_buffers`, `shared_memory` | | 331 / 277 |
-| **The rest** | | **45,333** / 43,051 | **54,011** / 50,918 |
-| Total | | 45,784 / 43,391 | 64,067 / 60,337 |
+| **The rest** | | **45,333** / 43,051 | **54,020** / 50,927 |
+| Total | | 45,784 / 43,391 | 64,107 / 60,377 |
 
-The rest grew by 8,678 lines:
+The rest grew by 8,687 lines:
 
 | Crates | 0.4.0 | 0.5.0 |
 |---|--:|--:|
-| `relay`, with `transport`, `body-store` and `os` | 15,512 | 19,349 |
-| `transfer`, with `link` | 10,405 | 13,064 |
+| `relay`, with `transport`, `body-store` and `os` | 15,512 | 19,355 |
+| `transfer`, with `link` | 10,405 | 13,067 |
 | The others | 19,416 | 21,598 |
 
 ## What was tried
@@ -48,7 +48,7 @@ The guess was that so much growth had left copies and dead code behind. It was w
 A search by name misses an unused function whose name another one shares. The exact method is to mark each public item `#[deprecated]`
 with a unique note in a copy of the source, run `cargo check --workspace`, and list the notes that no warning has.
 
-These removals saved a few dozen lines. Splitting six files with several jobs added about 120, in imports and module comments.
+These changes saved about 50 lines of tests and none of the product, where longer names and a constructor took as many. Splitting six files with several jobs added about 120, in imports and module comments.
 The files above 450 lines went from 18 at 0.4.0 to 9. The histories of five simulated scenarios were identical before and after:
 `mesh/line`, `chain/roster-changes`, `followers/rollback-and-rosters`, `history/archives` and `sentries/late-schedule-and-crash`.
 
