@@ -44,7 +44,8 @@ The figures are simulated: `history/large-range` with seeds 1 and 2, against the
 | **5** | -1 to 0 | 11.6, 11.4 |
 | 2.5 | -2 to 1 | 11.9, 11.6 |
 
-At a round trip of 20 ms, the delay fell from 25 to 39 ms to 5 to 10. What is on the path cannot be recalled. Cancelling the open requests was not built:
+With real processes in network namespaces, on 8 reserved cores, the delay fell from 62 to 239 ms to -1 to 18, and the range took 11.1 s instead of 11.4 (one run each, at the same time).
+In the simulator at a round trip of 20 ms, the delay fell from 25 to 39 ms to 5 to 10. What is on the path cannot be recalled. Cancelling the open requests was not built:
 the only frame for it is a forecast, and its rejects count as refusals.
 
 ### Which block a range reads
