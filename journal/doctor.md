@@ -54,7 +54,8 @@ counted frames that the link had carried earlier, and each batch refilled the qu
 | Read the replies while a write blocks, which was the first guess | 21 to 29 (5 runs) |
 | **A reply that is 40 ms late does not widen the window, and starts the warm-up again** | 19 (5 runs) |
 
-If no average is free of late replies, as on a very slow link or with members that pause for 150 ms in every 450, the report has the least of the rounds' maxima. That can be too high, but it never passes.
+With that rule alone, a correctly declared link of 5 Mbit/s never passed: three frames for each member already take 59 ms. The 40 ms now count from there.
+If no average is free of late replies, as on a link far below its declared rate, or with members that pause for 150 ms in every 450, the report has the least of the rounds' maxima. That can be too high, but it never passes.
 
 ## A second process
 

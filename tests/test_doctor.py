@@ -207,6 +207,13 @@ def test_false_link_rate_fails_in_its_direction(network: Network, host: Relay) -
         assert 10 <= int(report.get_message(check).split()[0]) <= 30
 
 
+def test_slow_link_with_its_declared_rate_passes(network: Network, host: Relay) -> None:
+    host.settings["network.uplink_mbit"] = 5
+    start_members(network)
+    set_link_rates(5, 5)
+    assert Report(host).list_checks("passed") >= {"downlink", "uplink"}
+
+
 def test_rate_above_that_of_the_members_is_skipped(network: Network, host: Relay) -> None:
     for member in network.relays[:3]:
         member.settings["network.uplink_mbit"] = 10

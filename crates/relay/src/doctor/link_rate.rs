@@ -71,7 +71,7 @@ struct Round {
 struct Measurement {
     /// The highest rate without a late reply during it or during the warm-up before it.
     best_mbit: f64,
-    /// The least of the whole rounds' highest rates, with any replies. On a very slow link, all are late.
+    /// The least of the whole rounds' highest rates, with any replies. Far below the declared rate, all are late.
     unfiltered_mbit: Option<f64>,
     whole_round_count: u32,
     /// The most that the members of a whole round can carry.
@@ -187,10 +187,14 @@ async fn measure_rate(
         }
         let (round, mut tasks) = (Arc::new(Round::default()), JoinSet::new());
         let (mut rtt_max, mut capacity_mbit) = (Duration::ZERO, 0.0);
+        // Even the least windows, of three frames each, are a queue on a slow link.
+        let window_bits = 3.0 * idle_count as f64 * f64::from(len) * 8.0;
+        let late_delay =
+            LATE_REPLY_DELAY + Duration::from_micros((window_bits / declared_mbit) as u64);
         for flow in flows.extract_if(.., |flow| flow.is_idle) {
             rtt_max = rtt_max.max(flow.session.rtt);
             capacity_mbit += flow.capacity_mbit;
-            tasks.spawn(run_flow(flow, check, len, round.clone()));
+            tasks.spawn(run_flow(flow, check, len, late_delay, round.clone()));
         }
         let result = watch_round(&round, relay, rtt_max, declared_mbit, &mut measurement).await;
         round.is_stopped.store(true, Relaxed);
@@ -253,7 +257,13 @@ async fn poll_member(mut flow: Flow) -> Option<Flow> {
 }
 
 /// Keeps frames in flight until the round is stopped, and then awaits their replies.
-async fn run_flow(mut flow: Flow, check: Check, len: u32, round: Arc<Round>) -> Option<Flow> {
+async fn run_flow(
+    mut flow: Flow,
+    check: Check,
+    len: u32,
+    late_delay: Duration,
+    round: Arc<Round>,
+) -> Option<Flow> {
     let request = match check {
         Check::Downlink => Message::PaddingRequest(len),
         _ => Message::Padding { len },
@@ -278,7 +288,7 @@ async fn run_flow(mut flow: Flow, check: Check, len: u32, round: Arc<Round>) -> 
             let (now, age_max) = (Instant::now(), flow.session.rtt + QUEUE_DURATION);
             reply_times.drain(..reply_times.partition_point(|time| *time + age_max < now));
             // A batch of late replies must not refill the queue.
-            match now - sent_at > 2 * age_max + LATE_REPLY_DELAY {
+            match now - sent_at > 2 * age_max + late_delay {
                 true => round.has_late_reply.store(true, Relaxed),
                 false => reply_times.push_back(now),
             }
