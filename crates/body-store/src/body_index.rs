@@ -128,9 +128,13 @@ impl Index {
 
     /// Returns the size of the reserved bodies that are not yet pinned, other than `skipped_id`.
     pub fn sum_unwritten_bytes(&self, skipped_id: Option<CommitmentId>) -> u64 {
-        let unwritten = (self.reservations.iter().copied())
-            .filter(|(id, _)| !self.is_pinned(*id) && Some(*id) != skipped_id);
-        BTreeMap::from_iter(unwritten).values().sum()
+        let unwritten = self.list_unwritten_bodies().into_iter();
+        unwritten.filter(|(id, _)| Some(*id) != skipped_id).map(|(_, len)| len).sum()
+    }
+
+    /// Returns the size of each reserved body that is not yet pinned.
+    pub fn list_unwritten_bodies(&self) -> BTreeMap<CommitmentId, u64> {
+        self.reservations.iter().copied().filter(|(id, _)| !self.is_pinned(*id)).collect()
     }
 
     pub fn is_reserved(&self, id: CommitmentId) -> bool {

@@ -79,9 +79,16 @@ impl BodyCache {
         reserve.largest_body_bytes = reserve.largest_body_bytes.max(get_disk_len(witness_len));
         let claimed_bytes = index.sum_unwritten_bytes(None);
         let missing_bytes = claimed_bytes.saturating_sub(reserve.get_len());
+        let other_file_count = index.list_unwritten_bodies().len().saturating_sub(1);
         drop((index, reserve));
         let reservation = SpaceReservation { index: self.index.clone(), id };
-        let grow_reserve = || self.reserve.lock().grow(&self.directory, claimed_bytes);
+        let grow_reserve = || {
+            let mut reserve = self.reserve.lock();
+            // Each other unwritten body needs an inode too.
+            let files = (0..other_file_count).map(|_| tempfile::tempfile_in(&self.directory));
+            let _files = files.collect::<io::Result<Vec<_>>>()?;
+            reserve.grow(&self.directory, claimed_bytes)
+        };
         self.write_with_eviction(id, missing_bytes, true, handle_eviction, grow_reserve)?;
         Ok(reservation)
     }

@@ -369,6 +369,23 @@ async fn full_disk_displaces_only_formerly_final_witnesses_and_only_for_another_
 }
 
 #[tokio::test]
+async fn signs_no_more_concurrent_publishes_than_it_has_inodes_for() {
+    let mut network = Network::create(1);
+    let Some(volume) = SmallVolume::mount_directory(network[0].get_data_directory()) else {
+        return;
+    };
+    network.start_all().await;
+    let node = &network[0];
+    node.publish_witness(&Block::generate(1, 100)).await.unwrap();
+    volume.limit_free_inodes(3);
+    let blocks = Vec::from_iter((2..=17).map(|height| Block::generate(height, 100)));
+    let results = join_all(blocks.iter().map(|block| try_publish(node, block))).await;
+    let stored_count = results.iter().filter(|it| it.0 == 200).count();
+    let unsigned_count = results.iter().filter(|it| (it.0, it.2) == (507, Some(false))).count();
+    assert!(stored_count > 0 && stored_count + unsigned_count == blocks.len(), "{results:?}");
+}
+
+#[tokio::test]
 async fn evicts_for_inodes_as_for_bytes() {
     let Some((volume, network, _)) = start_on_small_volume().await else { return };
     let node = &network[0];
