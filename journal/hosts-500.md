@@ -4,11 +4,11 @@
 The last node of each late block was a virtual machine that lost 62 to 75% of its time to steal time. On the same hosts 0.4.0 had 29 of 30 late, and the bare relay, without faults, 17 of 24.
 **800 hosts were not run:** the provider refused more than 500.
 
-**The questions.** The customer has 800 validators. The only run of that size in six regions, [on 1,000 hosts](host-series.md#1000-hosts), had 8 of 12 blocks late, with a design that has since been replaced.
+**The questions.** The network is meant for 800 validators. The only run of that size in six regions, [on 1,000 hosts](host-series.md#1000-hosts), had 8 of 12 blocks late, with a design that has since been replaced.
 
 1. With a fifth failing and returning, is any block late? If so, is the cause the producer, the roster's size, or single hosts?
 2. How do 0.4.0 and the bare relay do on the same hosts, in alternating runs?
-3. If 60 MiB is late, is the rest of the customer's range of 20 to 60 MiB on time?
+3. If 60 MiB is late, is the rest of the range of 20 to 60 MiB on time?
 4. Do gossipsub and libtorrent keep their distance at this size?
 5. Does a roster of 1,000 cost anything on real round trips? Two relays then share each host, with witnesses of half the size.
 
