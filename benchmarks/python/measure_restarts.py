@@ -20,7 +20,7 @@ from pathlib import Path
 SCENARIO = """
 seed = {seed}
 groups = [{groups}]
-relay.memory_cache_mib = {memory_cache_mib}
+relay = {{ memory_cache_mib = 16{disk_cache_setting} }}
 chain.header_delay_ms = {{ min = 0, max = 100 }}
 """
 PARTS = {
@@ -53,7 +53,7 @@ def format_scenario(arguments: argparse.Namespace, node_count: int, seed: int) -
     ]
     return (SCENARIO + PARTS[arguments.part]).format(
         seed=seed,
-        memory_cache_mib=arguments.memory_cache_mib,
+        disk_cache_setting=f", disk_cache_mib = {arguments.disk_cache_mib}" if arguments.disk_cache_mib else "",
         groups=", ".join(groups),
         restart_interval_ms=4000 + 15 * node_count,
         receiver_indexes=list(range(1, node_count)),
@@ -110,7 +110,7 @@ def main() -> None:
     parser.add_argument("builds", metavar="BUILD", nargs="+", type=Path)
     parser.add_argument("--part", choices=PARTS, default="fifth", help="the nodes that restart (default fifth)")
     parser.add_argument("--node-count", type=int, nargs="+", default=[1000], help="multiples of 10, from 100")
-    parser.add_argument("--memory-cache-mib", type=int, default=16, help="of each relay (default 16)")
+    parser.add_argument("--disk-cache-mib", type=int, help="of each relay; by default they share 4 GiB")
     parser.add_argument("--repeat-count", type=int, default=3, help="the runs of each size and build (default 3)")
     parser.add_argument("--seed", type=int, default=1, help="the seed of the first run; each repetition adds 1")
     arguments = parser.parse_args()

@@ -1,7 +1,8 @@
-//! The connections that a roster keeps after many nodes have restarted, or have lacked CPU time.
+//! The connections and downloads of a roster after many nodes have restarted, or have lacked CPU time.
 
+use witness_checker::check_history;
 use witness_scenario::Plan;
-use witness_simulator::{Options, simulate};
+use witness_simulator::{Options, run_scenario, simulate};
 
 /// Returns the mean number of connections of a node at the end of the run.
 fn count_connections(sections: &str) -> f64 {
@@ -32,4 +33,20 @@ fn nodes_that_all_lack_cpu_time_gain_no_connections_from_timeouts_or_restarts() 
         faults = [{ kind = 'crash', at_ms = 50, duration_ms = 3500, nodes.fraction = 0.2 }]",
     );
     assert!(count < CONNECTION_COUNT_MAX, "{count}");
+}
+
+/// Bug 246. The restarted nodes read witnesses that only their producers still hold. Those downloads
+/// stall, so their peers fetch the witnesses too, stall likewise, and store none of them.
+#[test]
+#[should_panic(expected = "download_ratio is")]
+fn reads_of_evicted_witnesses_on_busy_hosts_do_not_spread_to_other_nodes() {
+    let scenario = "seed = 1
+        chain = { block_count = 8, rotation_block_count = 3, witness_kib = [5120] }
+        groups = [{ region = 'eu', node_count = 60, uplink_mbit = 1000, downlink_mbit = 1000 }]
+        hosts = [{ core_count = 1, cpu_speed = 0.045 }]
+        relay = { memory_cache_mib = 16, disk_cache_mib = 4 }
+        faults = [{ kind = 'crash', at_ms = 6050, duration_ms = 3500, nodes.fraction = 0.2 }]";
+    let report = check_history(&run_scenario(&Plan::parse(scenario).unwrap()).unwrap()).unwrap();
+    let download_ratio = report.usage.download_ratio.unwrap();
+    assert!(download_ratio < 1.35, "download_ratio is {download_ratio}");
 }
