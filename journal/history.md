@@ -29,6 +29,7 @@ The bitmap is a hint. A wrong one costs a timeout, and then the ordinary query f
 | A stalled prefetch started a search, and each queried node then fetched the witness: 1.15 copies per node in the corpus | It waits 2 s for the archives, and a silent holder is used last |
 | One distant archive as the only holder: 237 Mbit/s at a round trip of 100 ms (simulated) | With fewer than three holders, the reader dials more archives |
 | Stored witnesses did not count toward the window, but their copies in memory were renewed. They filled a cache of 32 MiB, and 7 of 168 ranges timed out at their first witness | They count while they are in memory |
+| A private node stalled forever while its sentries read the same range. They had released a witness of their bitmaps and were fetching it again, so they rejected chunks without a `Withdraw`. Their later offers repeated the assumed ones, and did not count | The query of a stalled prefetch forgets the assumed offers |
 | The tenth of the link that old witnesses keep delayed live blocks | A prefetch requests nothing while the only live download can fill the link and is within its deadline |
 
 ### Requests in flight

@@ -167,6 +167,10 @@ fn check_stall<S: ChunkScheme>(
         .collect();
     for (peer, is_query) in queries {
         if !transfer.availability.find_exchange(peer).is_some_and(|it| it.is_excluded()) {
+            // A prefetch has assumed the peer's offers. Its real ones must count again after a reject.
+            if is_query && transfer.lifecycle.skips_query {
+                transfer.availability.remove_peer(peer);
+            }
             transfer.availability.add_peer(peer);
             transfer.send_offer(now, peer, is_query, outbox);
         }

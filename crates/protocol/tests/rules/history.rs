@@ -78,6 +78,24 @@ fn range_arrives_from_a_holder_without_the_extension_despite_false_holdings() {
     network.assert_no_evidence();
 }
 
+/// A peer that has evicted a witness and is fetching it again rejects a request without a `Withdraw`.
+#[test]
+fn range_arrives_from_a_peer_that_has_rejected_chunks_of_its_outdated_holdings() {
+    let (mut network, blocks) = (Network::configure_line(3), generate_blocks(8, 1024 * KIB));
+    blocks.iter().for_each(|block| store_block(&mut network, 0, block));
+    network.set_filter(1, |_, message| {
+        if let Message::HoldingsReply(reply) = message {
+            reply.offsets.full_word_count = u32::MAX;
+        }
+        !matches!(message, Message::Withdraw(_))
+    });
+    let mut network = network.start();
+    network.advance_time(30_000);
+    assert!(!network.is_held(1, &blocks[0]));
+    assert_eq!(read_range(&mut network, 2, &blocks[..1], 3000), 1);
+    network.assert_no_evidence();
+}
+
 #[test]
 fn flood_of_holdings_requests_gets_few_replies_and_is_useless() {
     let mut network = Network::start_line(2);
