@@ -31,7 +31,6 @@ pub(crate) struct BbrRestarter {
     is_lengthened: bool,
     /// The last restart has ended in CUBIC.
     is_min_rtt_stale: bool,
-    pub loss: Option<(u32, u64, bool)>,
 }
 
 impl BbrRestarter {
@@ -45,7 +44,6 @@ impl BbrRestarter {
             has_short_path_default,
             is_lengthened: false,
             is_min_rtt_stale: false,
-            loss: None,
         }
     }
 
@@ -78,22 +76,6 @@ impl BbrRestarter {
         now: Instant,
         info: &libc::tcp_info,
     ) -> &'static [&'static str] {
-        if let Some((count, end, was_lossy)) = &mut self.loss
-            && !self.is_lengthened
-            && info.tcpi_ca_state < TCP_CA_RECOVERY
-        {
-            let lost = info.tcpi_total_retrans.saturating_sub(info.tcpi_dsack_dups);
-            if lost > *count + 1 {
-                (*count, *end) = (lost, info.tcpi_bytes_acked + (64 << 20));
-            }
-            let is_lossy = info.tcpi_bytes_acked < *end;
-            if std::mem::replace(was_lossy, is_lossy) != is_lossy {
-                self.restart_at = is_lossy.then_some(now);
-                if !is_lossy {
-                    return &["cubic"];
-                }
-            }
-        }
         let Some(restart_at) = self.restart_at.filter(|_| info.tcpi_ca_state < TCP_CA_RECOVERY)
         else {
             return &[];

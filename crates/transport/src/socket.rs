@@ -161,17 +161,9 @@ impl SocketOptions {
 
     /// Selects the configured congestion control, or else the better one for a path with `rtt`.
     pub(crate) fn select_congestion_control(&self, socket: SockRef, rtt: Duration) -> BbrRestarter {
-        let x = std::env::var("X_CC").is_ok()
-            && rtt < BBR_RTT_MIN
-            && rtt >= self.bbr_rtt_min
-            && self.congestion_control.is_none();
-        self.set_congestion_control(&socket, if x { Duration::ZERO } else { rtt });
-        let has_short_path_default =
-            self.congestion_control.is_none() && (x || rtt < self.bbr_rtt_min);
-        let mut restarter =
-            BbrRestarter::new(socket, self.bbr_restart_interval, has_short_path_default);
-        restarter.loss = x.then_some((0, 0, false));
-        restarter
+        self.set_congestion_control(&socket, rtt);
+        let has_short_path_default = self.congestion_control.is_none() && rtt < self.bbr_rtt_min;
+        BbrRestarter::new(socket, self.bbr_restart_interval, has_short_path_default)
     }
 
     fn set_congestion_control(&self, socket: &SockRef, rtt: Duration) {

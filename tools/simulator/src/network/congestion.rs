@@ -29,14 +29,9 @@ impl TcpSettings {
         self
     }
 
-    pub(super) fn uses_bbr(&self, rtt: Nanos, is_lossy: bool) -> bool {
+    pub(super) fn uses_bbr(&self, rtt: Nanos) -> bool {
         match self.congestion_control {
-            CongestionControl::Auto => {
-                rtt >= self.bbr_rtt_min
-                    && (is_lossy
-                        || rtt >= crate::calibration::BBR_RTT_MIN
-                        || std::env::var("X_CC").is_err())
-            }
+            CongestionControl::Auto => rtt >= self.bbr_rtt_min,
             CongestionControl::Cubic => false,
             CongestionControl::Bbr => true,
         }
@@ -59,7 +54,7 @@ pub enum Controller {
 
 impl Controller {
     pub fn new(settings: TcpSettings, now: Nanos, base_rtt: Nanos) -> Self {
-        if settings.uses_bbr(base_rtt, false) {
+        if settings.uses_bbr(base_rtt) {
             Self::Bbr(Bbr::new(now, base_rtt, settings.bbr_restart_interval))
         } else {
             Self::Cubic(Cubic::new(now, settings.slow_start_after_idle))

@@ -61,9 +61,6 @@ pub struct Sender<M> {
     controller: Controller,
     settings: TcpSettings,
     handshake_rtt: Nanos,
-    /// The path counts as lossy until this offset is acknowledged.
-    lossy_end_offset: u64,
-    is_lengthened: bool,
 }
 
 impl<M> Sender<M> {
@@ -85,8 +82,6 @@ impl<M> Sender<M> {
             controller: Controller::new(settings, now, base_rtt),
             settings,
             handshake_rtt: base_rtt,
-            lossy_end_offset: 0,
-            is_lengthened: false,
         }
     }
 
@@ -94,11 +89,9 @@ impl<M> Sender<M> {
     pub fn select_controller(&mut self, now: Nanos, is_lengthened: bool) {
         let window_bytes = self.controller.get_window_bytes(now);
         let TcpSettings { bbr_restart_interval, slow_start_after_idle, .. } = self.settings;
-        self.is_lengthened = is_lengthened;
-        let is_lossy = self.is_lossy();
-        let rtt = if is_lengthened { Nanos::MAX } else { self.handshake_rtt };
-        let uses_bbr = self.settings.uses_bbr(rtt, is_lossy);
-        if uses_bbr && (is_lengthened || matches!(self.controller, Controller::Cubic(_))) {
+        let uses_bbr =
+            self.settings.uses_bbr(if is_lengthened { Nanos::MAX } else { self.handshake_rtt });
+        if uses_bbr && is_lengthened {
             let mut bbr = Bbr::new(now, self.base_rtt, bbr_restart_interval);
             bbr.resume_stream(now, window_bytes, self.acknowledged_offset);
             self.controller = Controller::Bbr(bbr);
@@ -107,10 +100,6 @@ impl<M> Sender<M> {
             cubic.set_window_bytes(window_bytes);
             self.controller = Controller::Cubic(cubic);
         }
-    }
-
-    fn is_lossy(&self) -> bool {
-        self.acknowledged_offset < self.lossy_end_offset
     }
 
     /// Appends a message to the application's queue. Call [`Self::accept_writes`] afterwards.
@@ -234,16 +223,8 @@ impl<M> Sender<M> {
                 base_rtt: self.base_rtt,
                 has_loss: ack.lost_len > 0,
             };
-            let was_lossy = self.is_lossy();
             self.acknowledged_offset = ack.offset;
             self.controller.handle_acknowledgment(now, &acknowledgment);
-            if acknowledgment.has_loss {
-                self.lossy_end_offset = ack.offset + (64 << 20);
-            }
-            if self.is_lossy() != was_lossy && !self.is_lengthened && std::env::var("X_CC").is_ok()
-            {
-                self.select_controller(now, false);
-            }
         }
     }
 
