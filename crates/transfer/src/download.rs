@@ -36,15 +36,10 @@ pub(crate) fn request_chunks<S: ChunkScheme>(
     let ids: Vec<_> =
         table.list_transfers().iter().filter(|it| !it.is_complete()).map(|it| it.id).collect();
     let is_prefetch_paused = is_prefetch_paused(now, &live_ids, table, outbox);
-    // Even a tenth of the window can fill the link from near peers, and so take the cores.
-    let is_catch_up_paused =
-        (is_prefetch_paused && outbox.links.is_starved()) || sends_first_copy(now, table, outbox);
     for id in ids {
         let has_memory = table.bodies.find_body(&id).is_some();
         let Some(transfer) = table.find_transfer_mut(&id) else { continue };
-        let is_paused =
-            is_catch_up_paused || (is_prefetch_paused && transfer.lifecycle.is_prefetch);
-        if is_paused && !transfer.lifecycle.is_live() {
+        if is_prefetch_paused && transfer.lifecycle.is_prefetch && !transfer.lifecycle.is_live() {
             transfer.lifecycle.record_wait(now);
             continue;
         }
@@ -98,14 +93,6 @@ pub(crate) fn request_chunks<S: ChunkScheme>(
     if scheduler.is_window_full() {
         outbox.links.record_full_window();
     }
-}
-
-/// Returns true if this node sends the first copy of one live witness, which needs the whole link.
-/// With a backlog of them it returns false, so that other downloads never starve.
-fn sends_first_copy<S: ChunkScheme>(now: Timestamp, table: &Table<S>, outbox: &Outbox<S>) -> bool {
-    let mut unsent =
-        table.list_transfers().iter().filter(|it| it.lifecycle.is_live() && it.has_unsent_chunks());
-    unsent.next().is_some_and(|it| it.needs_whole_link(now, outbox)) && unsent.next().is_none()
 }
 
 fn lacks_few_chunks(transfer: &Transfer) -> bool {

@@ -438,7 +438,6 @@ impl SendQueue {
         filter: ReplyFilter,
         availability: &Availability,
         links: &Links,
-        excluded_peers: &[PeerKey],
         mut get_chunk: impl FnMut(u32) -> Option<V>,
     ) -> Option<(PeerKey, V)> {
         let is_private_only = filter.class_max == ServiceClass::Preferred;
@@ -449,9 +448,7 @@ impl SendQueue {
                 .range(..turn_count)
                 .map(|peer| (*peer, &self.clients[*peer]))
                 .enumerate();
-            clients.filter(|(_, (peer, client))| {
-                !excluded_peers.contains(peer) && client.can_take_reply(now, &links[*peer], filter)
-            })
+            clients.filter(|(_, (peer, client))| client.can_take_reply(now, &links[*peer], filter))
         };
         let (turn_position, mut reply) =
             list_eligible().find_map(|(turn_position, (peer, client))| {
@@ -531,7 +528,7 @@ mod tests {
             peer
         });
         let pop_reply = || {
-            let (peer, _) = queue.pop_reply(0, FILTER, &availability, &links, &[], Some)?;
+            let (peer, _) = queue.pop_reply(0, FILTER, &availability, &links, Some)?;
             queue.record_send(peer, links[peer].get_identity(), 960);
             Some(peer == peers[0])
         };
@@ -601,7 +598,7 @@ mod tests {
             }
         }
         queue.set_first_copy(959, true);
-        let pop_index = || Some(queue.pop_reply(0, FILTER, &availability, &links, &[], Some)?.1);
+        let pop_index = || Some(queue.pop_reply(0, FILTER, &availability, &links, Some)?.1);
         assert_eq!(Vec::from_iter(std::iter::from_fn(pop_index)), [959, 0, 0, 959]);
     }
 }

@@ -87,13 +87,6 @@ impl Transfer {
         !self.is_complete() && !self.lifecycle.is_stalled()
     }
 
-    /// Returns true if this live witness is large enough to fill the link, and within its deadline.
-    pub fn needs_whole_link<S: ChunkScheme>(&self, now: Timestamp, outbox: &Outbox<S>) -> bool {
-        let transfer_us = f64::from(self.get_chunk_count()) * outbox.links.get_download_chunk_us();
-        transfer_us > outbox.timing.queue_us as f64
-            && self.lifecycle.get_age_us(now) < outbox.timing.deadline_us
-    }
-
     pub fn has_unsent_chunks(&self) -> bool {
         self.scatter.as_ref().is_some_and(Scatter::has_unsent_chunks)
     }

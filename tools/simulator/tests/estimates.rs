@@ -126,26 +126,6 @@ fn short_paths_that_lengthen_do_not_delay_the_next_block() {
     }
 }
 
-/// With the packaged sysctl settings the windows survive idle periods. Replies from before the detection
-/// of the step make each peer look slow, which limited it to one open request.
-#[test]
-fn estimate_of_a_peer_is_discarded_when_its_path_lengthens() {
-    for seed in 1..=3 {
-        let report = simulate_scenario(&format!(
-            "
-            seed = {seed}
-            {CHAIN}
-            transport.slow_start_after_idle = false
-            groups = [{{ region = 'eu', node_count = 10, uplink_mbit = 1000, downlink_mbit = 1000 }}]
-            links = [{{ between = ['eu', 'eu'], rtt_ms = 2 }}]
-            faults = [{{ kind = 'delay_paths', delay_ms = 45, at_ms = 1990, nodes.indexes = [1] }}]
-            "
-        ));
-        let latency_ms = report.blocks[1].last_node_ms.unwrap();
-        assert!(latency_ms <= 1200.0, "seed {seed}: {latency_ms} ms");
-    }
-}
-
 /// An expected failure: with some seeds, the windows that suited 2 ms open too slowly for 92 ms.
 #[test]
 #[should_panic(expected = "the block at a step of 45 ms is late")]

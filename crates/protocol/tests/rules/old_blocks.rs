@@ -369,28 +369,3 @@ fn old_witness_passes_a_node_that_was_never_given_its_turn() {
     network.publish_witness(&block);
     assert!(read_witness(&mut network, 2, &block), "the witness of the old turn is not delivered");
 }
-
-#[test]
-fn producer_requests_no_old_witness_during_its_first_copy() {
-    let (mut network, reader) = (Network::start_managed(4), 2);
-    let old_block = Block::new(PRODUCER, 1, MIB);
-    publish_missed_block(&mut network, reader, &old_block);
-    // A node that starts fetches only the latest four witnesses without a read.
-    (2..=5).for_each(|height| network.assert_on_time(&Block::new(PRODUCER, height, 1024)));
-    network.advance_time(10_000);
-    network.schedule_producer([0, 1, 3], 2, 6..=LAST_SCHEDULED_HEIGHT, reader);
-    network.restart_node(reader);
-    network.schedule_producer([reader], 2, 6..=LAST_SCHEDULED_HEIGHT, reader);
-    network.advance_time(3000);
-    assert!(!network.is_held(reader, &old_block));
-
-    // The first copy takes 140 ms.
-    network.record_messages(reader);
-    network.publish_block(&Block::new(reader, 6, 16 * MIB));
-    network.submit_header(reader, &old_block);
-    network.demand_witness(reader, &old_block);
-    network.advance_time(100);
-    assert_eq!(network.hosts[reader].count_sent(|it| matches!(it, RawMessage::Request(_))), 0);
-    network.advance_time(500);
-    assert!(network.is_delivered(reader, &old_block));
-}

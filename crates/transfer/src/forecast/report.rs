@@ -9,7 +9,6 @@ use witness_wire::{ChunkScheme, ChunkSet, Forecast, Message};
 use super::Sources;
 use super::planner::Due;
 use super::schedule::{Job, Schedule};
-use super::source::{PlannedRequest, Source};
 use super::{Arrival, FRAME_CHUNKS_MAX};
 use crate::outbox::Outbox;
 use crate::transfer::Transfer;
@@ -90,8 +89,7 @@ impl Outlook {
 }
 
 /// Returns the least time between the replies of `peer` for `id`. Parked requests can all become ready
-/// at once, and a downlink that overflows costs the distant peers a retransmission. So while the
-/// ready replies can fill the downlink, the shares of the delivering peers add up to at most 1.
+/// at once, and a downlink that overflows costs the distant peers a retransmission.
 pub(super) fn compute_reply_interval_us(
     now: f64,
     (peer, id): (PeerKey, CommitmentId),
@@ -103,35 +101,18 @@ pub(super) fn compute_reply_interval_us(
     let horizon_us = HORIZON_RTT_SHARE * rtt_us
         + HORIZON_QUEUES * queue_us
         + 2.0 * sources.get_source(peer).get_delay_us();
-    let is_due = |it: &&PlannedRequest| !it.is_replaced && it.due_at < now + horizon_us;
-    let own_requests = sources.get_source(peer).requests.iter().filter(|it| it.id == id);
-    let own_count = own_requests.filter(is_due).count();
-    let count_due = |source: &Source| source.requests.iter().filter(is_due).count();
-    let total_count = sources.list_sources().map(|(_, it)| count_due(it)).sum::<usize>() as f64;
-    let capacity_count = total_count.max(horizon_us / links.get_download_chunk_us());
-    let compute_share = |peer: PeerKey, due_count: usize| {
-        let spare_share = links[peer].get_policy().downlink_share * SPARE_QUEUES * queue_us
-            / (links[peer].get_rtt_us() as f64 + REACTION_QUEUES * queue_us);
-        (due_count as f64 + spare_share * (capacity_count - total_count)) / capacity_count
-            + DOWNLINK_SHARE_MIN
-    };
-    let is_ready = |it: &&PlannedRequest| !it.is_replaced && it.ready_at < now + horizon_us;
-    let (mut ready_count, mut share_sum) = (0, 0.0_f64);
+    let (mut own_count, mut total_count) = (0.0, 0.0_f64);
     for (server, source) in sources.list_sources() {
-        // A failed or trickling peer does not use its share, and must not reduce those of the others.
-        let is_delivering =
-            source.has_delivered_since(now - 2.0 * (source.get_delay_us() + queue_us));
-        if is_delivering && links[server].exchanges_forecasts() {
-            ready_count += source.requests.iter().filter(is_ready).count();
-            share_sum += compute_share(server, count_due(source));
+        for request in source.requests.iter().filter(|it| it.is_due_before(now + horizon_us)) {
+            own_count += f64::from(server == peer && request.id == id);
+            total_count += 1.0;
         }
     }
-    let interval_us = links.get_download_chunk_us() / compute_share(peer, own_count);
-    if ready_count as f64 >= capacity_count {
-        interval_us * share_sum.max(1.0)
-    } else {
-        interval_us
-    }
+    let capacity_count = total_count.max(horizon_us / links.get_download_chunk_us());
+    let spare_share = links[peer].get_policy().downlink_share * SPARE_QUEUES * queue_us
+        / (rtt_us + REACTION_QUEUES * queue_us);
+    let share = (own_count + spare_share * (capacity_count - total_count)) / capacity_count;
+    links.get_download_chunk_us() / (share + DOWNLINK_SHARE_MIN)
 }
 
 impl Transfer {

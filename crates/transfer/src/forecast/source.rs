@@ -50,6 +50,12 @@ pub(super) struct PlannedRequest {
     pub has_missed_forecast: bool,
 }
 
+impl PlannedRequest {
+    pub fn is_due_before(&self, time: f64) -> bool {
+        !self.is_replaced && self.due_at < time
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Source {
     /// Half of the useful chunks from the peer, less all its other chunks.

@@ -1,6 +1,4 @@
 use witness_commitment::CommitmentId;
-use witness_link::LinkPolicy;
-use witness_wire::Extensions;
 
 use super::peer::REPORTS_PER_CHUNK_MAX;
 use super::schedule::{Job, Schedule};
@@ -214,44 +212,4 @@ fn cancellations_are_split_into_frames_within_the_length_limit() {
     let outlook = Outlook::compute(0.0, &transfer, dues, &outbox.links, &outbox.timing);
     transfer.send_report(0, peer, ((0..CHUNK_COUNT).collect(), 0.0), &outlook, &mut outbox);
     check_frames(&mut outbox);
-}
-
-/// Returns the sum of the downlink shares of six distant peers. Each has `chunk_count` ready
-/// chunks, and is estimated to be too slow to deliver any of them soon. The time is 1 s.
-fn sum_reply_shares(chunk_count: u32, delivered_at: Timestamp) -> f64 {
-    let mut keys = slotmap::SlotMap::<PeerKey, ()>::with_key();
-    let (mut links, mut sources) = (Links::new(), Sources::default());
-    let peers = [1, 2, 3, 4, 5, 6].map(|number| {
-        let peer = keys.insert(());
-        links.add_link(0, peer, PublicKey([number; 32]));
-        let (sends_forecasts, downlink_share) = (true, 1.0 / 3.0);
-        links[peer].set_policy(LinkPolicy {
-            sends_forecasts,
-            downlink_share,
-            ..Default::default()
-        });
-        links[peer].set_extensions(Extensions::FORECAST);
-        sources.add_peer(peer);
-        sources.update_peer(peer, &links[peer]);
-        *sources.get_source(peer) = build_source(chunk_count, 0.0);
-        sources.get_source(peer).requests.iter_mut().for_each(|it| it.due_at = 2e6);
-        sources.get_source(peer).record_delivery(delivered_at, &links[peer], &build_timing());
-        peer
-    });
-    let compute_share = |peer| {
-        links.get_download_chunk_us()
-            / compute_reply_interval_us(1e6, (peer, ID), &mut sources, &links, &build_timing())
-    };
-    peers.map(compute_share).iter().sum()
-}
-
-#[test]
-fn reply_shares_exceed_the_downlink_only_while_the_ready_replies_cannot_fill_it() {
-    let sums = [10, 150].map(|chunk_count| sum_reply_shares(chunk_count, 990_000));
-    assert!(sums[0] > 1.5 && (sums[1] - 1.0).abs() < 1e-9, "{sums:?}");
-}
-
-#[test]
-fn peers_that_deliver_nothing_reduce_no_reply_share() {
-    assert_eq!(sum_reply_shares(150, 500_000), sum_reply_shares(10, 500_000));
 }

@@ -192,7 +192,6 @@ impl Scheduler {
         };
         server.is_proven = is_served;
         if request.kind != RequestKind::Parked
-            && request.sent_at >= server.estimate_reset_at
             && (request.class == RequestClass::Live || !self.has_live_download)
         {
             let delay_us = delay_us.min(timing.deadline_us / 2) as f64;
@@ -202,11 +201,6 @@ impl Scheduler {
             self.reply_delay_us += (bounded_us - self.reply_delay_us) / 32.0;
         }
         true
-    }
-
-    /// Discards the estimate of `peer`, whose samples have counted a longer path as service time.
-    pub fn reset_estimate(&mut self, now: Timestamp, peer: PeerKey) {
-        self.servers[peer].reset_estimate(now);
     }
 
     pub fn decay_estimates(&mut self, elapsed_us: u64, links: &Links, timing: &Timing) {

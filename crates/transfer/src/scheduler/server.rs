@@ -81,8 +81,6 @@ pub(super) struct Server {
     abandoned: VecDeque<OpenRequest>,
     /// The delay of a reply beyond the round trip, for each open request.
     service_us: Option<f64>,
-    /// Requests that were sent before this time give no sample.
-    pub estimate_reset_at: Timestamp,
     /// The oldest request is as good as lost.
     pub is_failing: bool,
     /// The peer has served a chunk, and has refused none since.
@@ -196,10 +194,6 @@ impl Server {
     pub fn add_service_sample(&mut self, sample_us: f64) {
         let service_us = self.service_us.get_or_insert(sample_us);
         *service_us += (sample_us - *service_us) * SAMPLE_WEIGHT;
-    }
-
-    pub fn reset_estimate(&mut self, now: Timestamp) {
-        (self.service_us, self.estimate_reset_at) = (None, now);
     }
 
     /// Moves the estimate toward that of an unknown peer, so that one which has recovered is tried again.

@@ -99,9 +99,6 @@ impl<S: ChunkScheme> Transfers<S> {
         }
         for peer in self.outbox.links.list_links().map(|(peer, _)| peer).collect::<Vec<_>>() {
             if let Some(is_lengthened) = self.outbox.links[peer].take_path_change() {
-                if is_lengthened {
-                    self.scheduler.reset_estimate(now, peer);
-                }
                 self.outbox.push_output(Output::PathChanged { peer, is_lengthened });
             }
             self.request_padding(now, peer);

@@ -1,4 +1,4 @@
-//! Fixed meshes at full witness size. Most are variants of `scenarios/mesh/trickle.toml` with fewer nodes.
+//! Variants of `scenarios/mesh/trickle.toml`, at full witness size and with fewer nodes.
 
 use std::path::Path;
 
@@ -6,7 +6,7 @@ use witness_checker::{Report, check_history};
 use witness_scenario::{AdversaryKind, FaultKind, Plan, Scenario, TopologyKind};
 use witness_simulator::run_scenario;
 
-use crate::{check_promises, check_scenario};
+use crate::check_promises;
 
 fn load_mesh(variant: &str, node_divisor: usize, block_count: usize) -> Scenario {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/mesh/trickle.toml");
@@ -182,21 +182,4 @@ fn producer_detects_neighbors_that_begin_to_corrupt_in_its_first_block() {
     };
     let mean_ms = (1..=4).map(simulate_block_ms).sum::<f64>() / 4.0;
     assert!(mean_ms < 1000.0, "the mean block took {mean_ms} ms");
-}
-
-#[test]
-fn backlog_of_a_restarted_node_does_not_delay_its_live_block() {
-    let report = check_scenario(
-        "
-        seed = 1
-        chain = { block_count = 6, witness_kib = [61440], producer_indexes = [0] }
-        groups = [{ region = 'eu', node_count = 10, uplink_mbit = 1000, downlink_mbit = 1000 }]
-        links = [{ between = ['eu', 'eu'], rtt_ms = 30 }]
-        topology = { kind = 'random', degree = 4 }
-        faults = [{ kind = 'crash', at_ms = -100, duration_ms = 7500, nodes.indexes = [1] }]
-        ",
-    );
-    assert_eq!(report.blocks[5].due_node_count, 9);
-    // The backlog may take a tenth of the downlink, and one copy takes 535 ms.
-    assert_block_within(&report, 5, report.blocks[0].last_node_ms.unwrap() + 54.0);
 }
