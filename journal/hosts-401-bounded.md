@@ -159,7 +159,7 @@ so delay spikes on a path of 2 ms might limit it. On 97 hosts, a variant used CU
 | Mesh | 1,341, 2,417; 1,292, 1,442 | 1,239, 1,385; 1,242, 1,474 | 2 against 0, of 20 |
 
 That points to BBR, but the collapse of a whole run did not occur on this set of hosts, and no socket was sampled. The default is unchanged: these hosts lose no packets, and have an MTU of 60,000.
-The next design to try starts short paths with CUBIC, and moves a connection to BBR once it retransmits.
+The next design to try starts short paths with CUBIC, and moves a connection to BBR once it retransmits. [It was tried](cubic-until-loss.md).
 
 ## An MTU of 1,500
 

@@ -92,3 +92,4 @@ and any such connection cost a node its long rounds. The exception now needs a p
 
 That removes a side effect, and no cause of the late read. The node had just restarted, and was still fetching three missed witnesses: its downlink was busy for 804 ms of the live
 block, which needs 535. The scenario's worst read was 1,546, 1,489, 1,633 and 1,493 in four successive builds, so the next change of timing may make it late again.
+[A later entry](backlog-beside-live-blocks.md) has the causes, and the rules that were tried.

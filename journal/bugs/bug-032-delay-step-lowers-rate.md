@@ -72,3 +72,24 @@ a link that has become very slow gives the same samples. Slow start then needs 1
 ## Later
 
 The [rate controller](../rate-controller.md) replaced `plateau.rs` and its tests, and has the current figures.
+
+## Third attempt
+
+A trace of the step from 2 to 92 ms showed a further cause after the detection. The replies from before it had made each peer look slow, so the node kept about one request open at each for 800 ms.
+One chunk in flight opens no congestion window, and gives another slow sample. Rule A discards a peer's estimate when its path lengthens, and ignores the replies to earlier requests.
+
+Simulated, 10 nodes, 60 MiB, seeds 101 to 116, which no rule was designed on. The mean of the block at the step and of the next one, in ms:
+
+| Rule | 2 to 92 ms | The same without slow start after idle | 2 to 162 ms | 10 to 310 ms |
+|---|---|---|---|---|
+| None | 2,317; 836 | 1,302; 734 | 4,079; 2,611 | 2,943; 1,675 |
+| **A. The peer's estimate is discarded** | 1,992; 787 | 1,124; 733 | 3,892; 2,347 | 2,943; 1,587 |
+| B. The downlink's configured rate returns once a third of the paths have lengthened | 1,788; 763 | 1,138; 736 | 3,687; 2,122 | 2,819; 1,530 |
+| C. The connection counts as in slow start again | 2,007; 764 | 1,212; 734 | 3,783; 2,239 | **3,052; 1,879** |
+| All three | 1,645; 774 | 1,057; 734 | 3,400; 1,819 | 2,783; 1,576 |
+
+**None is in the code.** A loses nowhere, but was checked with all scenarios only beside [other rules](../backlog-beside-live-blocks.md), which made one late. That entry names the commit. B gains most, but the full queue of a slow link can also pass for a longer path: in `producer-among-slow-links` with 16 seeds, 22 blocks were late with all three rules, 10 without B, and 11 with none.
+C loses at the largest step.
+
+**Still open.** Even if the downlink's rate never falls, the first column takes 1,744 (seeds 1 to 8). The windows have decayed while idle, CUBIC hardly grows them until the sender detects the step after 300 to 600 ms,
+and slow start then needs about six round trips. With the packaged sysctl settings the windows do not decay, and the smaller step is on time.

@@ -148,3 +148,25 @@ fn small_region_that_was_cut_off_meets_the_deadline_with_a_block_every_second() 
     );
     assert_on_time(Rule::MissedDeadline, 1..=6, &scenario);
 }
+
+/// Node 21 returns 2.2 s before the last block, with a backlog and connections that are still in slow start.
+#[test]
+#[should_panic(expected = "a block is late with seed")]
+fn restarted_mesh_node_with_only_distant_peers_meets_the_deadline() {
+    let [eu, us, jp] =
+        [("eu", 15), ("us", 6), ("jp", 1)].map(|(region, count)| format_group(region, count, 1000));
+    let scenario = format!(
+        "chain = {{ block_count = 4, witness_kib = [61440, 5120, 61440, 61440], producer_indexes = [0] }}
+        groups = [{{ {eu} }}, {{ {us} }}, {{ {jp} }}]
+        links = [
+            {{ between = ['eu', 'eu'], rtt_ms = 10 }},
+            {{ between = ['us', 'us'], rtt_ms = 2 }},
+            {{ between = ['eu', 'us'], rtt_ms = 90 }},
+            {{ between = ['eu', 'jp'], rtt_ms = 222 }},
+            {{ between = ['us', 'jp'], rtt_ms = 150 }},
+        ]
+        topology = {{ kind = 'random', degree = 6 }}
+        faults = [{{ kind = 'crash', at_ms = 300, duration_ms = 3500, nodes.indexes = [21] }}]"
+    );
+    assert_on_time(Rule::MissedDeadline, 401..=464, &scenario);
+}
