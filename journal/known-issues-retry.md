@@ -40,6 +40,17 @@ Each test is an expected failure: it asserts the promised behavior. A scenario f
 | 217 | The two `node_takes_the_limit_of_an_expired_roster_` tests that are marked | Occurs |
 | 269 | `private_node_takes_a_limit_above_its_memory_cache_from_its_only_honest_sentry` | Occurs |
 | 270 | `signature_of_a_new_authority_spreads_although_foreign_ones_fill_all_slots` | Occurs |
+| Recipients report a false spread | `new_connections_take_over_if_every_recipient_reports_a_false_spread` | The producer dials no further node |
+| 246 | `reads_of_evicted_witnesses_on_busy_hosts_do_not_spread_to_other_nodes`, for one of its causes | 1.8 downloads for each witness |
+| A restarted mesh node | `restarted_mesh_node_with_only_distant_peers_meets_the_deadline` | 1,811 |
+| 32 | The four marked tests in `tools/simulator/tests/estimates.rs` | 2,104 to 3,658 |
+| 278 | `forwarded_flood_of_real_blocks_does_not_delay_a_reader_behind_the_forwarder` | Over 3 s |
+| 49 | `padding_counts_toward_the_cap_on_useless_bytes`, `bursts_of_many_flooders_do_not_add_up`, `search_downloads_the_body_only_on_the_path_to_its_holder` | 19.8 MiB; 23.5 MiB from 24 flooders; occurs |
+| 50 | `observer_is_admitted_soon_beside_any_number_of_hostile_sources` | Occurs |
+| A private node's downlink estimate on 97 hosts | **None.** Its cause is unknown, and it was not reproduced on one machine | Not retried |
+
+The two marked `_while_a_private_peer_is_cut_off` tests have no row: they show the limit of the [fault model](../docs/promises.md#the-fault-model).
+The results of the scenario files, the sweep and the random networks precede the change for [backlogs](backlog-beside-live-blocks.md). The tests, except the ring with CUBIC, were run again after it.
 
 **Bug 232.** 120 random networks had 4 to 9 nodes in a line, a ring or with sentries, round trips of 10 to 100, and witnesses of 6 to 12 MiB. With a cache of 1 or 16 MiB, 7 of 80 bursts of six were late, up to 2.5 s.
 So were 18 of 40 runs with 30 blocks 100 to 400 apart and one fault, up to 26 s. With the default cache, 1 and 2 of those were late, up to 1.9 s. The networks differ from those of the bug's entry, so this shows no trend.
