@@ -58,6 +58,9 @@ fn add_violations(
     }
 }
 
+/// Part of the message of the API's error `too_many_blocks`.
+const FULL_HEIGHT_MESSAGE: &str = "commitments without a header";
+
 /// After a reorg, a producer can return to a height that its own flood has filled with commitments.
 fn is_flooded_by_own_producer(run: &Run, block: &Block) -> bool {
     run.plan.blocks[..block.sequence].iter().any(|earlier| {
@@ -76,7 +79,7 @@ fn check_publish(run: &Run, obligation: &Obligation, violations: &mut Violations
             let detail = format!("{name}: no running honest node is connected to the producer");
             violations.add_violation(Rule::NoDueNode, detail);
         } else if let Some(error) = &run.blocks[block.sequence].publish_error
-            && !is_flooded_by_own_producer(run, block)
+            && !(error.contains(FULL_HEIGHT_MESSAGE) && is_flooded_by_own_producer(run, block))
         {
             violations.add_violation(
                 Rule::FailedPublish,
