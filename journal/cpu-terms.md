@@ -123,6 +123,33 @@ Three alternating runs of each build, while other load varied. The second series
 A receiver took 0.80 to 0.92 times 0.4.0's time in the first series, and 0.92 to 1.07 in the second, where the producer shows no gain either. **No control separates the machine's noise from a cost of
 the later commits.** The CPU targets are missed in both.
 
+### The control: no regression
+
+The commit before `d4276072` (`e933cb75`) against main with the change below (`adb95fb4`, landed as `34c2157e`), alternating on a machine with 32 AMD EPYC virtual cores that ran nothing else.
+Its host was busy, so every time varied by 20%. The validator's work is the same in both builds, and a receiver's time divided by it removes most of that variation.
+
+| Build | Receiver | Divided by the validator's time | Producer |
+|---|---|--:|---|
+| `e933cb75` | 244, 209, 225, 226, 222, 202 | 3.18 to 3.44, mean 3.34 | 228, 192, 210, 212, 200, 192 |
+| Main | 231, 229, 197, 207, 243, 223 | 3.16 to 3.33, mean 3.28 | 210, 200, 166, 182, 210, 202 |
+
+So the second series above was noise. On a calmer host, `71514a9d` took 154, 157 and 159 for a receiver, and 0.4.0 took 179, 167 and 200: a ratio of 0.87. The producers took 130, 140 and 134 against 144, 136 and 166.
+
+## A second search in the daemon
+
+The profiles of 60 MiB, of 5 MiB among 500 relays, and of an idle relay were flat again. The largest term in the daemon is the kernel's copy to the validator, 23 with its thread, which only
+[shared buffers](hand-over.md#shared-buffers) avoid. All copies in user space are 2% of the event loop, and all allocation 2 to 3%. The lock does not appear.
+
+Each change was compared within one run of 200 relays with 5 MiB, without LTO, in two groups of 50 relays for each variant.
+
+| Change | ms per block of 2 s | Outcome |
+|---|---|---|
+| The samples of the host's usage keep their files open, and parse one line of `/proc/stat` instead of one for each core | That thread: 1.98 and 2.00 to 1.16 and 1.18, of 28 | **Kept.** The rest is the wake-ups, and the kernel's formatting of the whole file |
+| No `FIONREAD` while the inline budget covers a whole read, tried a second time | Event loop: 21.2 and 20.8 to 21.0 and 20.9 | Not kept |
+
+An idle relay with 400 peers spends 24% of its event loop in `sendto`, which on loopback includes the peer's receive path, 16% in waits and wake-ups, and 23% in the core. Only fewer heartbeats would change that.
+The EPYC cores have VAES without AVX-512, so ring's 256-bit routine would run there. It was not measured on them: it needs a second library and a copy in each direction.
+
 ## What is left
 
 | Option | Estimate | Why not |

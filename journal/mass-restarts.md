@@ -58,5 +58,68 @@ Every relay but the producer is killed, and started 1 s later. Seconds from the 
 
 A first start of 1,000 on the EPYC cores takes 4.4 to 5.3 s instead of 11.3.
 
-**Tests.** `tools/simulator/tests/promises/restarts.rs`, `keeps_substitutes_only_while_neighbors_are_unreachable` in `crates/strategy/tests/swarm.rs`, and
+## Against 0.4.0, and the cause of the extra downloads
+
+`benchmarks/python/measure_restarts.py`, three alternating runs of `d59cfd4` and of main between `71514a9d` and `fa9df51a`. The machines had 32 AMD EPYC virtual cores and ran nothing else,
+but their hosts did: "stolen" is the time for which those cores waited for the host, in core-seconds per run. The restarted fifth returns before block 8. A cell has the three runs, in order.
+
+| Relays | Build | Worst of blocks 0 to 7, ms | Worst of blocks 8 to 11 | Blocks not delivered everywhere | Downloaded copies | Stolen |
+|---|---|---|---|---|---|---|
+| 800 | 0.4.0 | inf; inf; 1,781 | inf; inf; inf | 11; 5; 4 | 1.57; 1.64; 1.93 | 60; 13; 10 |
+| 800 | Main | 1,497; 1,297; 1,318 | 16,350; 8,940; 3,165 | 0; 0; 0 | 2.33; 2.00; 1.41 | 75; 20; 2 |
+| 1,000 | 0.4.0 | inf; inf; inf | inf; inf; inf | 12; 10; 11 | 1.42; 1.88; 2.42 | 20; 1; 30 |
+| 1,000 | Main | 1,696; 8,841; inf | inf; inf; inf | 2; 1; 6 | 2.51; 2.35; 2.18 | 3; 2; 22 |
+
+**The target of 1,000 is still missed, and 800 are late after the restarts.** On 8 Xeon cores, 250 relays used half of the cores and were on time (worst 866, one run), so that machine holds about twice as many.
+
+### Where the CPU time goes
+
+`perf` of 500 relays on 8 Xeon cores, which fall behind in the same way:
+
+| Part | Share of the run |
+|---|--:|
+| Event loops, with hashing and encryption 9, and no other symbol above 2.4 | 57% |
+| API threads, which also answer the runner's samples | 12% |
+| The runner's validators | 10% |
+| Dials and handshakes, of which more than half belong to the first start | 7% |
+| Samples of the host's usage, [now cheaper](cpu-terms.md#a-second-search-in-the-daemon) | 5% |
+| Records, disk reads and process starts | 9% |
+
+The wrong guess was again handshakes or catch-up. Dials and handshakes take up to 1.8 of the 8 cores, in the two seconds of the restarts. Before those, a block already fills the cores for 1.2 of its 2 s.
+The restarted fifth then reads its missed blocks and three earlier ones, which explains a few late blocks. It does not explain 2.5 copies.
+
+### Peers fetch what a stalled node reads
+
+By default the testnet's relays share 4 GiB of disk. Above 800 relays, that is less than one witness each, and the memory cache holds three. So only its producer still has a block that is 6 s old.
+A restarted node's download of it stalls. Each of its peers then fetches the witness for it, stalls too, and asks its own peers. None of them stores the witness, and the next one evicts it.
+
+With 450 real relays on 8 Xeon cores and 4 MiB of disk, the 360 that never restarted went on downloading 1 to 2.4 witnesses every 2 s, for 14 s after their validators had read the last block.
+
+| Case | Downloaded copies | CPU ms per block | Worst block, ms |
+|---|---|---|---|
+| 450 relays, 4 MiB of disk (one run) | 1.87 | 50 | inf |
+| 9 MiB of disk, which is one witness | 1.13; 1.15; 1.18 | 24; 26; 26 | 2,758; 2,845; 3,450 |
+| The same, and 48 MiB of memory | 1.07; 1.09; 1.08 | 26; 25; 24 | 3,276; 2,694; 2,162 |
+| Simulated, 60 nodes at 4.5% of the reference speed, 4 MiB of disk, seeds 1 and 2 | 1.82; 2.09 | | 2,418; 8,903 |
+| The same with 64 MiB | 1.41; 1.35 | | 2,714; 5,313 |
+| 4 MiB, and no fetch for a roster peer | 1.29; 1.26 | | 3,797; 2,196 |
+| 64 MiB, and no such fetch | 1.27; 1.24 | | 2,312; 4,846 |
+
+The last two rows are an experiment that confirms the cause, and no fix: that fetch is how a node reaches a witness which none of its peers holds. With enough CPU time, 100 simulated nodes download only 1.19 copies with the small disk.
+A fix would keep a node whose timers are late from passing the search on. It changes what honest nodes send, and was not built.
+
+Two series with larger caches on the EPYC machine decided nothing, because its host was overloaded and the first block was late already. With 1,000 relays and 48 MiB of memory, main left 8, 2 and 11 blocks undelivered, and `e933cb75` 8, 10 and 9 (20 to 260 core-seconds stolen).
+With 800 relays and 40 MiB of disk, main left 0, 10 and 11, and 0.4.0 left 3, 3 and 11 (160 to 570 stolen). Main's first run there downloaded 1.12 copies, and was on time again from block 10.
+
+### The whole network restarts in linear time
+
+`--part all`, alternating on the EPYC cores. Seconds from the restart until the last relay is ready:
+
+| Relays | 0.4.0 | Main | Main, ms per relay |
+|--:|---|---|--:|
+| 250 | 1.5; 1.3; 1.5 | 1.1; 0.9; 1.0 | 4.0 |
+| 500 | 4.0; 3.8; 3.6 | 1.8; 1.7; 1.6 | 3.4 |
+| 1,000 | 11.4; 10.6; 10.4 | 3.8; 4.1; 3.6 | 3.8 |
+
+**Tests.** `tools/simulator/tests/promises/restarts.rs` with its expected failure, `keeps_substitutes_only_while_neighbors_are_unreachable` in `crates/strategy/tests/swarm.rs`, and
 `computes_hints_only_when_a_shared_allowance_is_exhausted` in `crates/transport/src/connector.rs`. The runs above need idle cores, and are not in CI.

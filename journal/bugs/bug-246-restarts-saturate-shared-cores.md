@@ -30,3 +30,6 @@ In the same conditions, three blocks of `9b6254a` missed one or two. Computing p
 
 **Since 0.5.0.** With [Catch-up by segment](../catch-up-by-segment.md), a reply changes only its sender's share of the tally, and the expected failure passes. That did not cure the run: repeated with 1,000 relays, it still collapsed.
 [Mass restarts](../mass-restarts.md) has the feedback loops and their fixes. 600 relays on 32 EPYC cores are now on time, 800 are late after the restarts, and 1,000 exceed that machine without any fault.
+
+**What is left.** The relays of that run have no room for a witness on disk. When a busy node reads a witness that only its producer still holds, its peers [fetch it too](../mass-restarts.md#peers-fetch-what-a-stalled-node-reads), and so do theirs.
+The expected failure is `reads_of_evicted_witnesses_on_busy_hosts_do_not_spread_to_other_nodes` in `tools/simulator/tests/promises/restarts.rs`.
