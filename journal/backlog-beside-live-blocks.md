@@ -72,7 +72,14 @@ With all rules, the simulator's tests, the sweep, the corpus and every other sce
 
 The late node of `mesh/region-loss` had a backlog, and four of its eight peers paused in mid-block. For 300 ms their unanswered requests kept most of its rate limits.
 It then requested those chunks again, its downlink overflowed all the same, and its last chunk was requested once more. Whether a rule causes that, or only changes the run, is not known.
-**The next step** is to give a silent peer no share of the downlink. The rules for starved nodes and producers do not depend on the others, and could be checked alone.
+
+Two more combinations were tried, and neither was kept:
+
+- **The rule for starved nodes alone, or with the one for producers.** The simulator's tests pass with both, but one read of `hosts/1000/mesh-faults` takes 1,538 either way.
+- **All rules, and no share of the downlink for a peer that has been silent for twice its transit delay and 40 ms.** Both scenarios pass, with 1,485 and 1,341. But the new rule gains nothing:
+  on six new seeds of `mesh/region-loss` with a fifth of its nodes, the mean block takes 1,235 without any rule, 1,231 with the five, and 1,240 with all six. So that pass is chance, and no reason to keep it.
+
+The worst of 12,000 reads in one seed moves by 50 ms with any change, and `hosts/1000/mesh-faults` has a margin of 7. These rules need a mesh that is faster by more than that.
 
 With the rules, a node with only distant peers is still late in one run of twenty, with up to 1,935. Its handshakes take 700 to 900 ms, and each connection then needs about seven round trips of 222 ms to carry its share.
 `restarted_mesh_node_with_only_distant_peers_meets_the_deadline` is the expected failure.
