@@ -92,6 +92,10 @@ impl Backfill {
         *self.searched.get_or_insert(block) == block
     }
 
+    pub fn has_begun_attempt(&self, block: BlockId) -> bool {
+        self.entries.get(&block).is_some_and(|entry| entry.expires_at.is_some())
+    }
+
     /// Begins or continues the attempt for `block`, and ends it if it has expired.
     pub fn record_attempt(&mut self, now: Timestamp, block: BlockId, has_progress: bool) {
         let Some(entry) = self.entries.get_mut(&block) else { return };

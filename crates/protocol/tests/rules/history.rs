@@ -293,6 +293,23 @@ fn archive_counts_neither_an_abandoned_block_nor_one_that_has_arrived_as_missing
 }
 
 #[test]
+fn archive_stores_a_lost_witness_again_from_its_memory_cache() {
+    let (mut network, block) = (start_with_archive(), Block::new(PRODUCER, 1, 100 * KIB));
+    network.assert_on_time(&block);
+    let id = block.get_commitment_id();
+    // The first attempt finds the disk still full.
+    network.hosts[2].has_disk_cache = false;
+    network.hosts[2].stored_bodies.remove(&id).unwrap();
+    network.call_node(2, |core, now| core.handle_event(now, Event::BodyLost(id)));
+    network.advance_time(12_000);
+    assert_eq!(network.get_node(2).describe_history().missing_witness_count, Some(1));
+    network.hosts[2].has_disk_cache = true;
+    network.advance_time(25_000);
+    assert!(network.hosts[2].stored_bodies.contains_key(&id));
+    assert_eq!(network.get_node(2).describe_history().missing_witness_count, Some(0));
+}
+
+#[test]
 fn stored_copies_of_later_blocks_leave_memory_for_the_first_block_of_a_range() {
     let (mut network, blocks) = (Network::configure_line(2), generate_blocks(12, 1024 * KIB));
     blocks.iter().for_each(|block| store_block(&mut network, 0, block));

@@ -122,6 +122,10 @@ impl<S: ChunkScheme> Node<S> {
             let block_count = self.open_prefetches(now, &blocks);
             for &block in &blocks[..block_count] {
                 let id = self.store.find_choice_id(block);
+                // A body that the disk has lost or refused may still be in memory, and is then not downloaded.
+                if let Some(id) = id.filter(|_| !backfill.has_begun_attempt(block)) {
+                    self.transfers.store_body(&id, &self.store);
+                }
                 let has_progress = id.is_some_and(|id| self.transfers.is_downloading(&id));
                 backfill.record_attempt(now, block, has_progress);
             }
