@@ -269,8 +269,10 @@ impl Workers {
         Ok(Self { driver, storage })
     }
 
-    /// Stops the driver, and then waits for the queued writes.
+    /// Lets announced publishes record their commitments, stops the driver, and then waits for the queued writes.
     async fn flush_and_stop(self, relay: &RelayState) {
+        // The driver must stop even if the disk hangs.
+        std::mem::forget(tokio::time::timeout(FLUSH_TIMEOUT / 2, relay.publish_lock.write()).await);
         relay.driver.send_command(Command::Stop).await;
         _ = self.driver.await;
         close_queues(relay);
@@ -375,6 +377,7 @@ fn open_relay(
             connector_runtime,
         )),
         records,
+        publish_lock: Default::default(),
         body_queue: BodyQueue::new(
             body_cache,
             Box::new(RelayBodyHost { engine: engine.clone(), metrics: metrics.clone() }),

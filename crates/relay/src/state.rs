@@ -24,6 +24,9 @@ pub(crate) struct RelayState {
     pub(crate) connector: Arc<Connector<RelayConnectorHost>>,
     pub(crate) records: RecordQueue,
     pub(crate) body_queue: BodyQueue,
+    /// A publish reads it until its commitment is on disk, and a stop takes it for good. The next
+    /// start would take a body without its commitment for a sign of lost records.
+    pub(crate) publish_lock: tokio::sync::RwLock<()>,
     pub(crate) identity_key: witness_commitment::SecretKey,
     pub(crate) signers: Signers,
     pub(crate) waiters: Waiters,

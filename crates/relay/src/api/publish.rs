@@ -161,6 +161,7 @@ async fn publish_upload(
         }
         SignError::Unavailable(_) => describe_unavailable_signer(error),
     })?;
+    let publish_guard = api.relay.publish_lock.try_read().map_err(|_| ApiError::stopping())?;
     // Finality, the schedule or another relay with this key may have overtaken the signature. The body
     // must then not be stored: a start without `state.redb` takes an own file for an accepted commitment.
     let result = api.relay.engine.call_engine(|engine, now| {
@@ -176,6 +177,7 @@ async fn publish_upload(
 
     // Serving waits for the commitment's fsync, so that goes to the disk before the body.
     let record_result = api.sync_records().await;
+    drop(publish_guard);
     let (relay, chunks) = (api.relay.clone(), upload.chunks);
     let body_result = run_blocking(move || {
         let result = relay.body_queue.store_body(

@@ -4,6 +4,9 @@ use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
+use futures_util::future::join_all;
+use rustix::process::Signal;
+
 use crate::signer::try_publish;
 use crate::signing_records::replace_with_empty_record;
 use crate::support::*;
@@ -44,6 +47,26 @@ async fn recognizes_a_copied_removed_or_damaged_store_and_no_other() {
     assert!(is_loss_reported(node).await, "after damage");
     fs::remove_dir_all(node.get_data_directory()).unwrap();
     assert!(is_loss_reported(node).await, "after a removal");
+}
+
+#[tokio::test]
+async fn stop_during_publishes_is_not_taken_for_a_loss() {
+    let node = &mut Network::create(1).nodes.remove(0);
+    for stop_index in 0..10 {
+        node.start_ready().await;
+        let publish = async |index: u64| {
+            let block = Block::generate(1 + stop_index * 8 + index, 100);
+            let is_published = node.publish_witness(&block).await.is_ok();
+            if index == 0 {
+                assert!(is_published, "stop_index {stop_index}");
+                node.send_signal(Signal::TERM);
+            }
+        };
+        join_all((0..8).map(publish)).await;
+        assert!(node.wait_for_exit().await.success());
+    }
+    node.start_ready().await;
+    assert!(!node.read_log().contains(LOSS_WARNING));
 }
 
 #[tokio::test]
