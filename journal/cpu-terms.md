@@ -110,7 +110,7 @@ recipients at 1 Gbit/s still has none. The other rows cost healthy nodes more ti
 
 ## Whole runs
 
-Three alternating runs of each build, while other load varied. The second series is in [Performance](../docs/performance.md#one-machine), whose idle row is from the first.
+Three alternating runs of each build, while other load varied. Idle, 0.4.0 took 30 ms per second and the first series 25.
 
 | Series | Build | Receiver | Producer | Last read |
 |---|---|---|---|---|
@@ -149,6 +149,30 @@ Each change was compared within one run of 200 relays with 5 MiB, without LTO, i
 
 An idle relay with 400 peers spends 24% of its event loop in `sendto`, which on loopback includes the peer's receive path, 16% in waits and wake-ups, and 23% in the core. Only fewer heartbeats would change that.
 The EPYC cores have VAES without AVX-512, so ring's 256-bit routine would run there. It was not measured on them: it needs a second library and a copy in each direction.
+
+## The figures of 0.5.0
+
+`b3dd4adc` on 32 AMD EPYC virtual cores without other load, three alternating runs against each older commit. Each relay has its commit's release profile, and the test programs have no LTO.
+[Performance](../docs/performance.md#one-machine) has the medians and ranges. The runs of `measure_data_plane.py`, in order:
+
+| Build | Receiver | Producer | Last read, uncapped | MiB/s | Goodput, % | Idle |
+|---|---|---|---|---|---|---|
+| `d59cfd4` | 179, 217, 188 | 140, 176, 156 | 207, 230, 214 | 508, 409, 482 | 58, 115, 85 | 37, 38, 39 |
+| `b3dd4adc` | 171, 193, 166 | 152, 168, 152 | 199, 215, 205 | 1,157, 1,232, 1,187 | 106, 93, 98 | 33, 36, 33 |
+
+The main job is `benchmarks/one-machine.toml`. Each block's last read, in ms:
+
+| Storage | Build | Blocks 0 to 9 |
+|---|---|---|
+| Disk | `d59cfd4` | 637 620 712 744 650 1002 707 834 1220 1149; 682 656 692 727 693 934 965 859 3494 1136; 680 659 702 698 669 889 850 826 4288 996 |
+| | `b3dd4adc` | 659 670 739 755 701 1077 941 1263 2189 2269; 634 637 708 710 657 980 945 949 1839 1544; 646 649 705 745 673 1002 935 976 1306 2002 |
+| Disk | `140d608` | 1364 1731 1876 1423 1633 1399 1565 10944 3612 3342; 853 846 755 670 949 1110 inf inf 871 14581; 733 695 926 665 921 966 inf 14797 869 1511 |
+| | `b3dd4adc` | 713 814 736 741 687 971 864 935 1708 2016; 886 690 730 771 899 746 650 803 1540 1159; 642 636 713 760 650 969 921 929 1046 1352 |
+| tmpfs | `140d608` | 1317 1010 933 1325 1639 1171 1238 1451 1402 1443; 759 881 800 686 1072 842 707 1131 972 878; 677 696 738 693 1033 832 730 924 815 882 |
+| | `b3dd4adc` | 814 705 706 738 688 751 631 773 653 819; 649 651 735 760 680 692 643 749 648 650; 655 640 705 725 662 691 634 721 622 637 |
+
+The series on the disk came first, and the tmpfs was added to find the cause of its late blocks. It is the disk, which all 30 relays share: a producer's commitment was on it after up to 1,263 ms, and in the tmpfs after at most 43.
+Why `b3dd4adc` waits longer for that disk than `d59cfd4` in block 9 was not traced, and `d59cfd4` did not run in the tmpfs. The host withheld 323 core-seconds from the first run of `140d608`, and 2 to 114 from the others of that series.
 
 ## What is left
 

@@ -90,7 +90,7 @@ The restarted fifth then reads its missed blocks and three earlier ones, which e
 
 ### Peers fetch what a stalled node reads
 
-By default the testnet's relays share 4 GiB of disk. Above 800 relays, that is less than one witness each, and the memory cache holds three. So only its producer still has a block that is 6 s old.
+By default the testnet's relays share 4 GiB of disk. From 800 relays on, that is at most the 5 MiB of one witness each, and the memory cache holds three. So only its producer still has a block that is 6 s old.
 A restarted node's download of it stalls. Each of its peers then fetches the witness for it, stalls too, and asks its own peers. None of them stores the witness, and the next one evicts it.
 
 With 450 real relays on 8 Xeon cores and 4 MiB of disk, the 360 that never restarted went on downloading 1 to 2.4 witnesses every 2 s, for 14 s after their validators had read the last block.
@@ -108,7 +108,7 @@ With 450 real relays on 8 Xeon cores and 4 MiB of disk, the 360 that never resta
 The last two rows are an experiment that confirms the cause, and no fix: that fetch is how a node reaches a witness which none of its peers holds. With enough CPU time, 100 simulated nodes download only 1.19 copies with the small disk.
 A fix would keep a node whose timers are late from passing the search on. It changes what honest nodes send, and was not built.
 
-Two series with larger caches on the EPYC machine decided nothing, because its host was overloaded and the first block was late already. With 1,000 relays and 48 MiB of memory, main left 8, 2 and 11 blocks undelivered, and `e933cb75` 8, 10 and 9 (20 to 260 core-seconds stolen).
+Two series with larger caches on the EPYC machine decided nothing, because its host was overloaded and the first block was late already. With 1,000 relays and 48 MiB of memory, main left 8, 2 and 11 blocks undelivered, and `e933cb75` 7, 10 and 9 (20 to 260 core-seconds stolen).
 With 800 relays and 40 MiB of disk, main left 0, 10 and 11, and 0.4.0 left 3, 3 and 11 (160 to 570 stolen). Main's first run there downloaded 1.12 copies, and was on time again from block 10.
 
 ### The whole network restarts in linear time
