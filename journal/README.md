@@ -101,6 +101,7 @@ All were run by language models. These cover the code up to `d7c1c22`: [review](
 [final-check](final-check.md), [new-user-trial](new-user-trial.md).
 [independent-check](independent-check.md) covers the present core, and [independent-check-0.5](independent-check-0.5.md) the features of 0.5.0.
 [independent-check-0.5-final](independent-check-0.5-final.md) repeats that on the final code, with small file systems, and reviews the replaced tests.
+[release-checks-0.5](release-checks-0.5.md) has the sweep, the power losses and the upgrade.
 [known-issues-retry](known-issues-retry.md) maps each known issue of that release to its test and its latest result.
 
 [open-failures](open-failures.md) lists what the core failed at `9b6254a`, and [figures-0.3.0](figures-0.3.0.md) has that release's measurements.

@@ -48,6 +48,7 @@ Each test is an expected failure: it asserts the promised behavior. A scenario f
 | 49 | `padding_counts_toward_the_cap_on_useless_bytes`, `bursts_of_many_flooders_do_not_add_up`, `search_downloads_the_body_only_on_the_path_to_its_holder` | 19.8 MiB; 23.5 MiB from 24 flooders; occurs |
 | 50 | `observer_is_admitted_soon_beside_any_number_of_hostile_sources` | Occurs |
 | A private node's downlink estimate on 97 hosts | **None.** Its cause is unknown, and it was not reproduced on one machine | Not retried |
+| Late blocks on a shared, saturated disk; a wait of 19 s on one saturated core | **None.** Both were found on real processes after this retry, and were not traced | |
 
 The two marked `_while_a_private_peer_is_cut_off` tests have no row: they show the limit of the [fault model](../docs/promises.md#the-fault-model).
 The results of the scenario files, the sweep and the random networks precede the change for [backlogs](backlog-beside-live-blocks.md). The tests, except the ring with CUBIC, were run again after it.
