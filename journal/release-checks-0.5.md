@@ -6,9 +6,11 @@ One machine with 32 cores, shared with other work. The [independent check](indep
 |---|---|---|
 | 5,000 new sweep seeds from 52000000 | `73010b4c` | 4,999 pass. 272 of 205,993 blocks with a deadline were late, 203 of them with CUBIC |
 | Further seeds from 63000000 | `771cb38c` | Stopped before its end, with one failure |
-| A rolling upgrade from 0.4.0 under load | `73010b4c` | Passes |
+| A rolling upgrade from 0.4.0 under load | `8ea61daa` | Passes |
+| `.ci/run` on a fresh clone, with the README's two commands and each release's data | `8ea61daa` | Passes in 27 minutes with about 43% steal time. An earlier commit took 14 |
 | The 141 reproductions of earlier bugs, 30 of them adapted to the upgrade steps | `73010b4c` | 140 give the right result. A restored snapshot needs its documented manual step |
 | The same, at a load average of up to 205 | `771cb38c` | Five more missed a deadline, and one failed in its setup |
+| Those five on an idle machine | `771cb38c` | Four pass. Behind a policer, the first block took 1,770, and 1,530 and 1,380 in two more runs; with `71514a9d`, 1,420 and 1,360. That is a known issue |
 | Power losses, kills and stops of a producer on ext4 and XFS, 180 s each | `771cb38c` | No confirmed call of 53,220 was lost in 1,136 cycles |
 | `cargo test --workspace` on two cores | `fe628daf` | Passes in 20 minutes |
 
