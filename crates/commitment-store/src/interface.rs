@@ -77,6 +77,8 @@ pub enum Output {
     Accepted(Servable),
     /// No longer this node's choice: stop holding and serving its body.
     Discarded(CommitmentId),
+    /// A tentative choice was dropped. That says nothing about a stored body, which is from an earlier run.
+    Withdrawn(CommitmentId),
     /// The schedule names another signer. Stop fetching and serving; the body may be kept.
     Descheduled(CommitmentId),
     /// The schedule names the signer again. [`Output::Accepted`] follows if the choice is on disk.

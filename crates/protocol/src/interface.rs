@@ -135,8 +135,10 @@ pub enum Event<S: ChunkScheme> {
     },
     /// The disk cache can now serve this body.
     BodyStored(CommitmentId),
-    /// The disk cache evicted this body, failed to write it, or found it damaged.
+    /// The disk cache has no file of this body: it evicted it, failed to write it, or found it missing.
     BodyLost(CommitmentId),
+    /// The disk cache has a file of this body, and cannot serve it. The commitment stays on record.
+    BodyUnreadable(CommitmentId),
     /// Completes [`Action::LoadChunk`]; `None` if the read failed. The core verifies the chunk.
     ChunkLoaded {
         id: CommitmentId,
@@ -194,8 +196,9 @@ pub enum Action<S: ChunkScheme> {
         id: CommitmentId,
         index: u32,
     },
-    /// The stored body failed verification or its commitment was pruned.
-    DeleteBody(CommitmentId),
+    /// The core no longer counts this body as stored. The disk cache decides whether to delete it. It
+    /// reports `BodyStored` if it can still serve it, and `BodyLost` if an unreadable file is gone.
+    ReleaseBody(CommitmentId, crate::ReleaseReason),
     /// The node has caught up. Emitted once.
     Ready,
     /// A commitment was accepted.
@@ -227,7 +230,7 @@ pub enum ReadResult<V> {
     /// At least one consecutive chunk, from the requested index.
     Chunks(Vec<V>),
     /// The body is only in the disk cache. The driver reads and verifies it, and reports
-    /// [`Event::BodyLost`] if that fails.
+    /// [`Event::BodyUnreadable`] if that fails.
     Stored,
     /// The chunk is not deliverable in this state. Wait for `ChunksReadable` or `StateChanged`.
     Pending(WitnessState),

@@ -47,6 +47,7 @@ pub use witness_peers::{
 pub use witness_primitives::{ConnectionId, SocketSample, Timestamp};
 pub use witness_roster_exchange::{Authorities, ExchangeConfig, RosterAgreement, sign_roster};
 pub use witness_strategy::find_holder_period;
+pub use witness_transfer::ReleaseReason;
 pub use witness_wire::{self as wire, Blake3Chunks, ChunkScheme, Message};
 
 /// The bounds that drivers need.

@@ -44,7 +44,7 @@ mod transfer;
 mod transfers;
 mod uplink;
 
-pub use outbox::Output;
+pub use outbox::{Output, ReleaseReason};
 pub use probe::{LinkProbe, TransferProbe};
 pub use rounds::compute_short_round_end;
 pub use scatter::RECIPIENT_COUNT_MAX;

@@ -10,6 +10,17 @@ use witness_wire::{ChunkScheme, Message, Reject, get_frame_len};
 /// The most indexes in one `Reject`, which keeps it far below the frame limit.
 const REJECT_INDEXES_MAX: usize = 4096;
 
+/// Why the core no longer serves a stored body.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReleaseReason {
+    /// A chunk could not be read, or failed its verification.
+    ReadFailed,
+    /// Its height is beyond the configured retention.
+    Expired,
+    /// Its accepted commitment was pruned, or a pin has replaced it.
+    CommitmentRemoved,
+}
+
 #[derive(Debug)]
 pub enum Output<S: ChunkScheme> {
     Send(PeerKey, Message<S::Raw>),
@@ -23,7 +34,7 @@ pub enum Output<S: ChunkScheme> {
         id: CommitmentId,
         index: u32,
     },
-    DeleteBody(CommitmentId),
+    ReleaseBody(CommitmentId, ReleaseReason),
     /// The verified prefix of the body has grown.
     ChunksReadable(Commitment),
     BodyCompleted(Commitment),

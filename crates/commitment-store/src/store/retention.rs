@@ -222,7 +222,7 @@ impl CommitmentStore {
     pub(super) fn discard_tentative(&mut self, key: CommitmentKey) -> bool {
         let is_tentative = self.table.has_tentative_choice(&key);
         if is_tentative {
-            self.outputs.extend(self.table.remove_entry(key).map(Output::Discarded));
+            self.outputs.extend(self.table.remove_entry(key).map(Output::Withdrawn));
         }
         is_tentative
     }

@@ -13,7 +13,7 @@ mod segments;
 mod validator;
 mod view;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::IpAddr;
 
 use rand::SeedableRng;
@@ -70,6 +70,8 @@ pub struct Node<S: ChunkScheme> {
     actions: VecDeque<Action<S>>,
     /// The last state reported for each recent block.
     reported_states: BTreeMap<BlockId, WitnessState>,
+    /// The bodies whose files exist, and have failed a read. Their commitments are not pruned.
+    unreadable_ids: BTreeSet<CommitmentId>,
     /// The latest live witness, for display.
     witness_height: Option<u64>,
     publishing_until: Timestamp,
@@ -137,6 +139,7 @@ impl<S: ChunkScheme> Node<S> {
             counters: Counters::default(),
             actions: VecDeque::new(),
             reported_states: BTreeMap::new(),
+            unreadable_ids: BTreeSet::new(),
             witness_height: None,
             publishing_until: 0,
             next_maintenance_at: now,
@@ -316,11 +319,14 @@ impl<S: ChunkScheme> Engine<S> for Node<S> {
                     self.route_store_outputs(now, Some(id));
                 }
             }
-            Event::BodyStored(id) if !self.store.contains_id(&id) => {
-                self.actions.push_back(Action::DeleteBody(id))
+            Event::BodyStored(id) | Event::BodyLost(id) => {
+                self.unreadable_ids.remove(&id);
+                self.transfers.set_body_stored(now, id, matches!(event, Event::BodyStored(_)))
             }
-            Event::BodyStored(id) => self.transfers.set_body_stored(now, id, true),
-            Event::BodyLost(id) => self.transfers.set_body_stored(now, id, false),
+            Event::BodyUnreadable(id) => {
+                self.unreadable_ids.insert(id);
+                self.transfers.set_body_stored(now, id, false)
+            }
             Event::ChunkLoaded { id, index, chunk } => {
                 self.transfers.finish_disk_read(now, id, index, chunk)
             }

@@ -81,8 +81,7 @@ impl<S: ChunkScheme> Node<S> {
                     let announced_by = source.map(|peer| self.peers.get_identity(peer));
                     self.timelines.start_timeline(now, id, &announcement.commitment, announced_by);
                     self.sample_waits(now);
-                    self.store
-                        .set_body_held(id, self.transfers.get_body_state(&id) == BodyState::Held);
+                    self.update_body_held(id);
                     self.transfers.add_commitment(now, id);
                     // An announcement that has waited for the schedule has no source. A private
                     // peer's witness reaches the network only through its sentries.
@@ -110,6 +109,10 @@ impl<S: ChunkScheme> Node<S> {
                     self.timelines.remove_timeline(&id);
                     self.transfers.discard_body(now, id);
                 }
+                StoreOutput::Withdrawn(id) => {
+                    self.timelines.remove_timeline(&id);
+                    self.transfers.discard_from_memory(now, id);
+                }
                 StoreOutput::Descheduled(_) | StoreOutput::Rescheduled(_) => {
                     self.transfers.update_priorities(now, &self.store)
                 }
@@ -117,19 +120,7 @@ impl<S: ChunkScheme> Node<S> {
                     self.report_state(block);
                     self.actions.push_back(Action::ChunksReadable(block));
                 }
-                StoreOutput::Ready => {
-                    self.actions.push_back(Action::Ready);
-                    // Catch-up has found no commitment for these. An archive may have the only copies.
-                    let is_archive = self.is_archive();
-                    for id in self
-                        .transfers
-                        .list_stored()
-                        .into_iter()
-                        .filter(|id| !self.store.contains_id(id) && !is_archive)
-                    {
-                        self.transfers.discard_body(now, id);
-                    }
-                }
+                StoreOutput::Ready => self.actions.push_back(Action::Ready),
                 StoreOutput::EvidenceRecorded(evidence) => {
                     self.actions.push_back(Action::EvidenceRecorded(evidence))
                 }
@@ -164,7 +155,12 @@ impl<S: ChunkScheme> Node<S> {
                 TransferOutput::LoadChunk { id, index } => {
                     self.actions.push_back(Action::LoadChunk { id, index })
                 }
-                TransferOutput::DeleteBody(id) => self.actions.push_back(Action::DeleteBody(id)),
+                TransferOutput::ReleaseBody(id, reason) => {
+                    if reason == ReleaseReason::ReadFailed {
+                        self.unreadable_ids.insert(id);
+                    }
+                    self.actions.push_back(Action::ReleaseBody(id, reason))
+                }
                 TransferOutput::ChunksReadable(commitment) => {
                     self.actions.push_back(Action::ChunksReadable((&commitment).into()))
                 }
@@ -263,8 +259,13 @@ impl<S: ChunkScheme> Node<S> {
         }
     }
 
+    fn update_body_held(&mut self, id: CommitmentId) {
+        let is_held = self.transfers.get_body_state(&id) == BodyState::Held;
+        self.store.set_body_held(id, is_held || self.unreadable_ids.contains(&id));
+    }
+
     fn report_body(&mut self, id: CommitmentId) {
-        self.store.set_body_held(id, self.transfers.get_body_state(&id) == BodyState::Held);
+        self.update_body_held(id);
         if let Some(announcement) = self.store.find_announcement(&id) {
             self.report_state((&announcement.commitment).into());
         }

@@ -69,7 +69,7 @@ impl Driver {
                 relay.body_queue.queue_write(commitment, chunks);
             }
             Action::LoadChunk { id, index } => relay.body_queue.queue_read(id, index),
-            Action::DeleteBody(id) => relay.body_queue.queue_removal(id),
+            Action::ReleaseBody(id, _) => relay.body_queue.queue_removal(id),
             Action::Ready => {
                 info!("caught up and ready");
                 self.ready_at = Some(relay.engine.clock.get_time());

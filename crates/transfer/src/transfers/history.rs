@@ -8,7 +8,7 @@ use witness_primitives::{PeerKey, Timestamp};
 use witness_wire::{ChunkScheme, ChunkSummary, LinkReport, Progress};
 
 use super::Transfers;
-use crate::outbox::{Outbox, Output};
+use crate::outbox::{Outbox, Output, ReleaseReason};
 use crate::table::Table;
 use crate::transfer::Transfer;
 
@@ -116,9 +116,9 @@ impl<S: ChunkScheme> Transfers<S> {
         }
     }
 
-    /// Removes a body from the disk. A copy in memory stays.
+    /// Removes an expired body from the disk. A copy in memory stays.
     pub fn delete_stored(&mut self, now: Timestamp, id: CommitmentId) {
-        self.outbox.push_output(Output::DeleteBody(id));
+        self.outbox.push_output(Output::ReleaseBody(id, ReleaseReason::Expired));
         self.table.set_stored(now, id, false, &mut self.outbox);
     }
 

@@ -39,10 +39,6 @@ impl<S: ChunkScheme> Transfers<S> {
         self.table.bodies.list_chunks_to_store(&store.get_servable(id)?)
     }
 
-    pub fn list_stored(&self) -> Vec<CommitmentId> {
-        self.table.bodies.get_stored().iter().copied().collect()
-    }
-
     /// Returns up to `count_max` consecutive chunks from memory, also during the download.
     pub fn read_chunks(
         &self,

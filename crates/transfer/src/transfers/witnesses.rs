@@ -8,7 +8,7 @@ use witness_primitives::{PeerKey, Timestamp};
 use witness_wire::{Announce, ChunkScheme};
 
 use super::Transfers;
-use crate::outbox::Output;
+use crate::outbox::{Output, ReleaseReason};
 use crate::priority::{Class, Priority};
 use crate::selection::Selection;
 use crate::transfer::build_announce;
@@ -187,9 +187,15 @@ impl<S: ChunkScheme> Transfers<S> {
     /// Drops a body whose commitment is no longer on record.
     pub fn discard_body(&mut self, now: Timestamp, id: CommitmentId) {
         if self.table.bodies.set_stored(id, false) {
-            self.outbox.push_output(Output::DeleteBody(id));
+            self.outbox.push_output(Output::ReleaseBody(id, ReleaseReason::CommitmentRemoved));
         }
-        self.table.remove_body(now, &id, &mut self.outbox);
+        self.discard_from_memory(now, id);
+    }
+
+    /// Like [`Self::discard_body`], but a stored body stays, for when its commitment returns.
+    pub fn discard_from_memory(&mut self, now: Timestamp, id: CommitmentId) {
+        self.table.bodies.remove_body(&id);
+        self.table.close_transfer(now, &id, &mut self.outbox);
     }
 
     /// Offers a complete body to the disk cache, unless only a peer has needed it.
@@ -214,7 +220,7 @@ impl<S: ChunkScheme> Transfers<S> {
     ) {
         let commitment = self.table.find_transfer(&id).map(|transfer| *transfer.get_commitment());
         if !self.table.bodies.finish_disk_read(now, (id, index), commitment.as_ref(), chunk) {
-            self.outbox.push_output(Output::DeleteBody(id));
+            self.outbox.push_output(Output::ReleaseBody(id, ReleaseReason::ReadFailed));
             self.table.set_stored(now, id, false, &mut self.outbox);
         }
         self.uplink.wake(now);

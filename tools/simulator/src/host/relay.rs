@@ -341,7 +341,12 @@ impl Host {
                 }
             }
             Action::LoadChunk { id, index } => self.load_chunk(id, index, context),
-            Action::DeleteBody(id) => self.disk.delete_body(now, id),
+            Action::ReleaseBody(id, reason) => {
+                self.disk.delete_body(now, id);
+                if reason == witness_protocol::ReleaseReason::ReadFailed {
+                    relay.handle_event(now, Event::BodyLost(id));
+                }
+            }
             Action::Ready => {
                 self.start_publishes(context);
                 self.advance_reads(None, context);

@@ -24,9 +24,12 @@ pub(super) struct GapTimer {
 }
 
 impl<S: ChunkScheme> Node<S> {
-    /// Notes the archives of the rosters. Once this node is one, no later roster reverts that.
+    /// Notes the archives of the active and pending rosters. Once this node is one, no later roster reverts that.
     pub(in crate::node) fn apply_archive_entries(&mut self, now: Timestamp) {
-        let nodes = self.peers.get_rosters().iter_rosters().flat_map(|roster| &roster.nodes);
+        let rosters = self.peers.get_rosters();
+        let nodes = (rosters.iter_rosters())
+            .filter(|roster| rosters.is_active_or_pending(roster.version))
+            .flat_map(|roster| &roster.nodes);
         let (own, others): (Vec<_>, Vec<_>) =
             nodes.filter(|it| it.is_archive).partition(|it| it.identity == self.config.identity);
         self.history.has_other_archives = !others.is_empty();

@@ -57,12 +57,23 @@ impl<S: ChunkScheme> Node<S> {
         }
     }
 
+    /// Returns whether this node is an archive, or `None` while its peers may yet supply such a roster.
+    pub fn find_archive_status(&self) -> Option<bool> {
+        (self.is_archive() || self.store.get_waiting_for().is_none()).then(|| self.is_archive())
+    }
+
+    /// Returns the highest height at which an import would expire, once the node has the chain's latest blocks.
+    pub fn find_expired_import_height(&self) -> Option<u64> {
+        let retention_blocks = self.history.retention_blocks.filter(|_| !self.is_archive())?;
+        self.store.get_finalized_height()?.checked_sub(retention_blocks)
+    }
+
     /// Returns the highest height whose witnesses are beyond the retention. That counts from finality,
     /// which no producer can raise, or from the highest stored witness, which a wrong finality cannot.
     pub fn find_expired_height(&self) -> Option<u64> {
-        let retention_blocks = self.history.retention_blocks.filter(|_| !self.is_archive())?;
         let stored_height = self.transfers.list_stored_at(0..=u64::MAX).next_back()?.height;
-        self.store.get_finalized_height()?.min(stored_height).checked_sub(retention_blocks)
+        let height = stored_height.checked_sub(self.history.retention_blocks?);
+        self.find_expired_import_height().min(height)
     }
 
     /// Returns true if this node keeps the witnesses of `height` on disk.
@@ -112,7 +123,8 @@ impl<S: ChunkScheme> Node<S> {
         if is_ready {
             self.apply_deferred_finality(now);
         }
-        if let Some(height) = self.find_expired_height() {
+        // Until then, the peers may have a roster that makes this node an archive.
+        if is_ready && let Some(height) = self.find_expired_height() {
             let ids = self.transfers.list_stored_at(0..=height).take(EXPIRED_BODIES_MAX);
             Vec::from_iter(ids).into_iter().for_each(|id| self.transfers.delete_stored(now, id));
         }

@@ -154,7 +154,12 @@ impl Network {
                 let chunk = body.and_then(|chunks| chunks.get(index as usize)).cloned();
                 self.schedule_event(node, DISK_DELAY_US, Event::ChunkLoaded { id, index, chunk });
             }
-            Action::DeleteBody(id) => drop(host.stored_bodies.remove(&id)),
+            Action::ReleaseBody(id, reason) => {
+                host.stored_bodies.remove(&id);
+                if reason == witness_protocol::ReleaseReason::ReadFailed {
+                    self.schedule_event(node, 0, Event::BodyLost(id));
+                }
+            }
             Action::BodyCompleted(commitment) => {
                 host.completion_times.entry(commitment.compute_id()).or_insert(self.now);
             }
