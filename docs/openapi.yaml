@@ -5,7 +5,8 @@ info:
   description: >-
     The API between a validator and its own relay. Every response but a 431 has a Relay-Instance header,
     which is new at each start of the relay. A request whose If-Relay-Instance header has another value gets
-    412, and has no effect. While the relay has a roster, Relay-Roster-Version is its highest version. Responses may gain fields; requests with unknown
+    412, and has no effect. A request with the header Request-Sequence, QUEUE_ID/NUMBER, has no further effect and gets 409
+    once a higher number of its queue has arrived. While the relay has a roster, Relay-Roster-Version is its highest version. Responses may gain fields; requests with unknown
     fields or parameters under /v1 are rejected.
   license: { name: MIT OR Apache-2.0, identifier: MIT OR Apache-2.0 }
 servers:
@@ -210,6 +211,14 @@ paths:
             The witness, with a Content-Length. If it goes to a shared buffer, one byte for each 64 KiB
             that the buffer has received.
           headers:
+            Witness-Block:
+              description: The height and the block hash.
+              required: true
+              schema: { type: string, pattern: "^[0-9]+/[0-9a-f]{64}$" }
+            Witness-Producer:
+              description: The key that has signed the witness.
+              required: true
+              schema: { type: string, pattern: "^([0-9a-f]{40}|[0-9a-f]{64})$" }
             Witness-Root:
               description: The BLAKE3 hash of the witness.
               required: true
@@ -326,6 +335,10 @@ paths:
           in: query
           description: If present, it must be the relay's.
           schema: { $ref: "#/components/schemas/Unsigned" }
+        - name: post_headers
+          in: query
+          description: If false, the headers replace none that the relay has. Post them before the call.
+          schema: { type: boolean, default: true }
       requestBody:
         required: true
         content:

@@ -140,6 +140,46 @@ def test_error_table_has_every_code_of_the_server() -> None:
     assert expected == ERROR_TABLE
 
 
+def test_overtaken_request_changes_nothing(network: Network) -> None:
+    [relay], api = network.add_relays(1), CheckedApi()
+    network.start()
+    relay.call("PUT", f"/v1/witnesses/1/{1:064x}", b"witness")
+    header = build_header(1, relay.producer)
+    wrong_header = header | {"producer": "11" * 32}
+
+    def post_header(status: int, body: object, sequence: str) -> Any:
+        return api.call(relay, "postHeaders", status, body, headers={"Request-Sequence": sequence})
+
+    # The head of request 1 precedes request 2, and its body follows that.
+    body = json.dumps(wrong_header).encode()
+    with closing(HTTPConnection(relay.api_address, timeout=TIMEOUT_S)) as connection:
+        headers = {"Authorization": f"Bearer {relay.token}", "Request-Sequence": "7/1"}
+        headers |= {"Content-Length": str(len(body)), "Expect": "100-continue"}
+        connection.request("POST", "/v1/headers", headers=headers)
+        assert connection.sock.recv(12, socket.MSG_PEEK) == b"HTTP/1.1 100"
+        post_header(200, header, "7/2")
+        connection.send(body)
+        assert connection.getresponse().status == 409
+    assert post_header(409, wrong_header, "7/1")["code"] == "overtaken"
+    for sequence in ("", "7", "7/", "7/-1", "x/3", f"7/{1 << 64}"):
+        post_header(400, wrong_header, sequence)
+    heights = {"first_height": 1, "last_height": 1, "headers": [wrong_header]}
+    api.call(relay, "syncWitnesses", 200, heights, post_headers="false")
+    assert api.call(relay, "getWitness", 200) == b"witness"
+    # A copy of the latest request is applied, and another queue has its own numbers.
+    post_header(200, header, "7/2")
+    post_header(200, wrong_header, "8/1")
+    assert api.call(relay, "getWitness", 404)["state"] == "header_mismatch"
+
+
+def test_other_instance_is_refused_without_a_token(network: Network) -> None:
+    [relay] = network.add_relays(1)
+    network.start()
+    relay.token, headers = "incorrect", {"If-Relay-Instance": "other"}
+    assert relay.send_request("GET", "/healthz", None, headers).status == 412
+    assert relay.send_request("GET", "/v1/chain", None, headers).status == 401
+
+
 def test_server_follows_the_document(network: Network) -> None:
     api = CheckedApi()
     # Two unconnected relays share a producer key, and so can sign two witnesses for one block.

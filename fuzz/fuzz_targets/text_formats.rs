@@ -4,6 +4,7 @@
 use witness_commitment::{ChainId, Hash, PublicKey};
 use witness_protocol::{ChainView, Evidence, Roster, Schedule, ScheduleUpdate, is_valid_address};
 use witness_relay::config::{Address, Config, PeerAddress};
+use witness_relay::types::RequestSequence;
 
 libfuzzer_sys::fuzz_target!(|text: &str| {
     if let Ok(hash) = text.parse::<Hash>() {
@@ -11,6 +12,9 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
     }
     if let Ok(address) = text.parse::<Address>() {
         assert_eq!(address.as_str().parse::<Address>().unwrap(), address);
+    }
+    if let Ok(sequence) = text.parse::<RequestSequence>() {
+        assert_eq!(sequence.to_string().parse(), Ok(sequence));
     }
     let _ = (text.parse::<ChainId>(), text.parse::<PeerAddress>(), is_valid_address(text));
     let _ = toml::from_str::<Config>(text);

@@ -12,16 +12,49 @@ pub use witness_commitment::{Announcement, ChainId, Commitment, Hash, PublicKey,
 pub const INSTANCE_HEADER: &str = "relay-instance";
 /// The request header that makes every process with another `Relay-Instance` refuse the request.
 pub const EXPECTED_INSTANCE_HEADER: &str = "if-relay-instance";
+/// The request header with a [`RequestSequence`].
+pub const SEQUENCE_HEADER: &str = "request-sequence";
 /// The response header with the relay's highest roster version. It is absent without a roster.
 pub const ROSTER_VERSION_HEADER: &str = "relay-roster-version";
 /// The response header that carries the BLAKE3 hash of a witness.
 pub const WITNESS_ROOT_HEADER: &str = "witness-root";
+/// The response header with the block of a witness, as `HEIGHT/BLOCK_HASH`.
+pub const WITNESS_BLOCK_HEADER: &str = "witness-block";
+/// The response header with the key that has signed a witness.
+pub const WITNESS_PRODUCER_HEADER: &str = "witness-producer";
 /// The content type of a read whose witness goes to a shared buffer.
 pub const PROGRESS_CONTENT_TYPE: &str = "application/x-witness-progress";
 /// The response header with that buffer's next ticket.
 pub const BUFFER_TICKET_HEADER: &str = "buffer-ticket";
 /// The response header with the length of a witness that goes to a shared buffer.
 pub const WITNESS_LENGTH_HEADER: &str = "witness-length";
+
+/// The position of a request in a queue whose requests must take effect in order. Its text is
+/// `QUEUE_ID/NUMBER`. A relay ends a request as soon as it has seen a higher `number` of that queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RequestSequence {
+    pub queue_id: u64,
+    pub number: u64,
+}
+
+impl std::fmt::Display for RequestSequence {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{}/{}", self.queue_id, self.number)
+    }
+}
+
+impl std::str::FromStr for RequestSequence {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text.split_once('/').map(|(queue_id, number)| (queue_id.parse(), number.parse())) {
+            Some((Ok(queue_id), Ok(number))) => Ok(Self { queue_id, number }),
+            _ => {
+                Err("Request-Sequence is not QUEUE_ID/NUMBER, with two decimal integers below 2^64")
+            }
+        }
+    }
+}
 
 /// The body of `POST /v1/peers/ban` and `POST /v1/peers/unban`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

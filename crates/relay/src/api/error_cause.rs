@@ -40,6 +40,8 @@ pub(super) enum Cause {
     UnknownRoot(WitnessState),
     AmbiguousVerdict,
     BeyondRetention,
+    /// A later request of the same `Request-Sequence` queue has arrived.
+    Overtaken,
     InstanceChanged,
     WitnessTooLarge,
     NotReady,
@@ -115,6 +117,7 @@ impl Cause {
             }
             Self::AmbiguousVerdict => (409, "ambiguous_verdict", false),
             Self::BeyondRetention => (409, "beyond_retention", false),
+            Self::Overtaken => (409, "overtaken", false),
             Self::InstanceChanged => (412, "instance_changed", true),
             Self::WitnessTooLarge => (413, "witness_too_large", false),
             Self::NotReady => (503, "not_ready", true),

@@ -20,6 +20,7 @@ mod publish;
 mod read;
 mod read_priority;
 mod read_times;
+mod request_order;
 mod response_slots;
 mod server;
 mod shared_buffers;
@@ -56,6 +57,7 @@ use self::extract::{NoFields, Query};
 use self::pauses::Pauses;
 use self::read_priority::ReadPriority;
 use self::read_times::ReadTimes;
+use self::request_order::RequestOrder;
 use self::response_slots::ResponseSlots;
 use self::shared_buffers::SharedBuffers;
 use self::upload::UploadBudget;
@@ -79,6 +81,7 @@ struct Api {
     reader_limits: ReaderLimits,
     /// The value of `Relay-Instance`.
     instance: String,
+    request_order: RequestOrder,
     upload_budget: UploadBudget,
     response_slots: ResponseSlots,
     shared_buffers: Arc<SharedBuffers>,
@@ -138,6 +141,7 @@ pub(crate) fn start_api(config: &Config, relay: Arc<RelayState>) -> anyhow::Resu
         }),
         reader_limits: ReaderLimits::default(),
         instance: format!("{:016x}", rand::random::<u64>()),
+        request_order: RequestOrder::default(),
         upload_budget: UploadBudget::default(),
         response_slots: ResponseSlots::default(),
         shared_buffers: Arc::new(SharedBuffers::new(config.api.shared_buffers_mib)),
@@ -231,19 +235,22 @@ async fn handle_request(State(api): ApiState, mut request: Request, next: Next) 
     let expected_instance = request.headers().get(EXPECTED_INSTANCE_HEADER);
     let mut response = match admission {
         Err(error) => error.into_response(),
-        Ok(Some(_)) if expected_instance.is_some_and(|it| *it != api.instance) => {
-            let message =
-                "If-Relay-Instance names another process: send PUT /v1/chain and the headers";
-            ApiError::new(Cause::InstanceChanged, message).into_response()
-        }
-        Ok(Some(Access::ReadOnly)) => api.reader_limits.serve_request(request, next).await,
         Ok(None) if request.uri().path().starts_with("/v1") => {
             let message = "the header `Authorization: Bearer TOKEN` is missing or has another token \
                            than api.token_file and api.read_token_file";
             let error = ApiError::new(Cause::Unauthorized, message);
             ([(WWW_AUTHENTICATE, "Bearer")], error).into_response()
         }
-        Ok(Some(Access::Full) | None) => next.run(request).await,
+        Ok(_) if expected_instance.is_some_and(|it| *it != api.instance) => {
+            let message =
+                "If-Relay-Instance names another process: send PUT /v1/chain and the headers";
+            ApiError::new(Cause::InstanceChanged, message).into_response()
+        }
+        Ok(Some(Access::ReadOnly)) => api.reader_limits.serve_request(request, next).await,
+        Ok(Some(Access::Full)) => {
+            api.request_order.serve_request(request, next).await.into_response()
+        }
+        Ok(None) => next.run(request).await,
     };
     if !is_admitted {
         // Otherwise anyone could grow the buffers of every connection, by pipelining or by a body.

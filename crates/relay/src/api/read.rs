@@ -10,7 +10,7 @@ use axum::{Extension, Json};
 use tokio::time::{Instant, timeout_at};
 use witness_client::types::{
     BUFFER_TICKET_HEADER, CommitmentBody, PROGRESS_CONTENT_TYPE, PinBody, RelayEvent, VerdictBody,
-    WITNESS_LENGTH_HEADER, WITNESS_ROOT_HEADER,
+    WITNESS_BLOCK_HEADER, WITNESS_LENGTH_HEADER, WITNESS_PRODUCER_HEADER, WITNESS_ROOT_HEADER,
 };
 use witness_commitment::{Commitment, Hash};
 use witness_protocol::{BlockId, PinError, ReadResult, VerdictError, WaitingFor, WitnessState};
@@ -79,12 +79,14 @@ pub(super) async fn get_witness(
     // Without `stream`, a 200 promises the whole witness, so a file is checked before it is sent.
     let (commitment, reader) =
         open_witness(api.clone(), access, closer, block, &query, !query.stream).await?;
-    let Commitment { witness_root, witness_len, .. } = commitment;
+    let Commitment { height, block_hash, producer, witness_root, witness_len } = commitment;
     let writer = query.ticket.and_then(|it| api.shared_buffers.start_write(it, witness_len));
     let format_headers = |content_type: &str, content_len: u64| {
         [
             (CONTENT_TYPE.as_str(), content_type.to_owned()),
             (CONTENT_LENGTH.as_str(), content_len.to_string()),
+            (WITNESS_BLOCK_HEADER, format!("{height}/{block_hash}")),
+            (WITNESS_PRODUCER_HEADER, producer.to_string()),
             (WITNESS_ROOT_HEADER, witness_root.to_string()),
         ]
     };

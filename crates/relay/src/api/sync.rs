@@ -49,6 +49,8 @@ const BYTES_PER_PREFETCH: u64 = 1 << 20;
 pub(super) struct SyncQuery {
     timeout_ms: Option<u64>,
     epoch: Option<u64>,
+    /// False if the client has posted the headers itself, in order with its corrections.
+    post_headers: Option<bool>,
 }
 
 pub(super) async fn post_sync(
@@ -63,7 +65,7 @@ pub(super) async fn post_sync(
         ApiError::new(Cause::TooManyReads, format!("{SYNC_CALLS_MAX} other ranges are being read"))
     })?;
     let epoch = query.epoch.unwrap_or(api.relay.engine.query_node(|it| it.get_chain_view().epoch));
-    if api.add_headers(epoch, &headers).await? {
+    if query.post_headers.unwrap_or(true) && api.add_headers(epoch, &headers).await? {
         api.sync_records().await?;
     }
     let mut reader = RangeReader {
