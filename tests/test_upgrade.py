@@ -24,6 +24,11 @@ from relay import (
 NEW_BINARY = RELEASE_DIRECTORY / "witness-relay"
 
 
+def get_release(binary: Path) -> str:
+    """Return the version and the commit of `binary`."""
+    return run_command(binary, "--version").removeprefix("witness-relay ")
+
+
 class Signer:
     """A separate signer's directory, and its process while it runs."""
 
@@ -152,6 +157,7 @@ def deployment(
     network: Network, scale: Scale, request: pytest.FixtureRequest
 ) -> Iterator[Deployment]:
     network.binary = request.config.getoption("--previous-binary").resolve()
+    assert get_release(network.binary) != get_release(NEW_BINARY)
     deployment = Deployment(network, scale)
     yield deployment
     if deployment.signer.process is not None:
@@ -165,7 +171,6 @@ def test_rolling_upgrade_loses_no_block(
 ) -> None:
     relays = deployment.network.relays
     deployment.start()
-    previous_version = relays[0].get_json("/v1/status")["version"]
     chain = Chain(scale, deployment.public[0], deployment.validators)
     processes: list[Relay | Signer] = [deployment.signer, *deployment.sentries, deployment.private]
     processes += deployment.public
@@ -177,9 +182,10 @@ def test_rolling_upgrade_loses_no_block(
     finally:
         chain.stop()
     chain.stop_and_check()
+    release = get_release(NEW_BINARY)
     for relay in relays:
         status = relay.get_json("/v1/status")
-        assert status["version"] != previous_version
+        assert {it["release"] for it in relay.get_json("/v1/peers") if it["release"]} == {release}
         assert (status["counters"]["penalties"], relay.get_json("/v1/evidence")) == (0, [])
 
 
@@ -190,7 +196,8 @@ def test_network_report_shows_the_previous_release_and_leaves_it_undisturbed(
     previous.binary = request.config.getoption("--previous-binary").resolve()
     network.start()
     for _ in range(3):
-        assert re.search(r"0\.4\.0 or earlier +1\n", reporter.run_cli("network", "report"))
+        report = reporter.run_cli("network", "report")
+        assert re.search(rf"{re.escape(get_release(previous.binary))} +1\n", report), report
     status = previous.get_json("/v1/status")
     assert (status["counters"]["penalties"], status["connected_peer_count"]) == (0, 1)
     assert "protocol version" not in (previous.directory / "relay.log").read_text()

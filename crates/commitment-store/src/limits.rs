@@ -50,11 +50,11 @@ pub const SHARED_FORWARD_COMMITMENTS_PER_S: u64 = 2 * SIGNER_COMMITMENTS_PER_S;
 pub const SYNC_PAGE_SIGNATURES_MAX: usize = 128;
 /// Commitments and buckets that one reply for repair examines. The rest is left to the next page.
 pub const SYNC_PAGE_STEPS_MAX: usize = 1024;
-/// With the extension `segment`, a page for catch-up is truncated only if it has this many signatures.
+/// A page for catch-up is truncated only if it has this many signatures.
 pub const SEGMENT_PAGE_SIGNATURES: usize = 256;
 /// Turns that one request names. Lower ones are left to the next request.
 pub const SEGMENT_TURNS_MAX: usize = 128;
-/// Requests that a peer with that extension may have open. Further ones are useless frames.
+/// Requests that a peer may have open. Further ones are useless frames.
 pub const SEGMENT_OPEN_REQUESTS_MAX: usize = 8;
 /// One identity's signatures on the full pages that catch-up awaits: a full store with its proofs
 /// and tombstones. Further ones are replies without news.
@@ -65,7 +65,7 @@ pub const UNRECOVERED_RANGES_MAX: usize = 256;
 /// Digests in one `SyncRequest`. Lower heights are left to the next request.
 pub const SYNC_DIGESTS_MAX: usize = 256;
 /// This node's requests to one identity, together with the replies without news. At zero, only catch-up
-/// sends the next request. A peer without the extension `segment` has the same limit on its requests.
+/// sends the next request.
 pub const SYNC_READ_BURST_BYTES: u64 = MIB;
 pub const SYNC_READ_BYTES_PER_S: u64 = 4 * KIB;
 /// Replies that each identity gets whatever others request. At zero, it uses the shared budget. The rate

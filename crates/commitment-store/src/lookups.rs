@@ -37,11 +37,9 @@ pub(crate) struct Lookup {
     pub skips_search: bool,
     /// Until then, another node needs the witness, whoever has requested the latest round.
     search_until: Timestamp,
-    /// Up to two different commitments from the peers' tombstones, and from peers without the extension.
-    /// Neither offers the body, so these can only dispute `sides`.
+    /// Up to two different commitments from the peers' tombstones.
+    /// Those offer no body, so these can only dispute `sides`.
     pub disputing_sides: Vec<VerifiedAnnouncement>,
-    /// The peers without the extension that are asked by `SyncRequest`.
-    pub sync_peers: BTreeSet<PeerKey>,
     /// When a configured or private peer first replied that it needs a pin.
     pub peer_undecided_at: Option<Timestamp>,
     /// The height is final at a peer.
@@ -100,13 +98,8 @@ impl Lookups {
         self.queue.remove_peer(peer);
         for lookup in self.open.values_mut() {
             lookup.requesters.remove(&peer);
-            lookup.sync_peers.remove(&peer);
             lookup.round.iter_mut().for_each(|(_, awaited)| _ = awaited.remove(&peer));
         }
-    }
-
-    pub fn has_peer(&self, peer: PeerKey) -> bool {
-        self.peers.contains_key(peer)
     }
 
     pub fn is_roster_peer(&self, peer: PeerKey) -> bool {

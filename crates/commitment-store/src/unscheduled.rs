@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 
 use witness_commitment::{Announcement, ChainId, PublicKey};
-use witness_primitives::{PeerKey, Timestamp, TokenBucket};
+use witness_primitives::{Timestamp, TokenBucket};
 
 use crate::chain::Chain;
 use crate::height_set::HeightSet;
@@ -23,7 +23,6 @@ const WRITE_RECORDS_PER_S: u64 = 1;
 
 #[derive(Debug)]
 struct Item {
-    source: PeerKey,
     announcement: Announcement,
     is_verified: bool,
 }
@@ -54,13 +53,8 @@ impl Unscheduled {
         Self { lost_heights, seen_heights, stored_heights, ..Self::default() }
     }
 
-    pub fn add_announcement(
-        &mut self,
-        sender: PublicKey,
-        source: PeerKey,
-        announcement: Announcement,
-    ) {
-        let item = Item { source, announcement, is_verified: false };
+    pub fn add_announcement(&mut self, sender: PublicKey, announcement: Announcement) {
+        let item = Item { announcement, is_verified: false };
         self.seen_heights.insert_bounded(&Heights::from_height(item.get_key().height).into());
         self.senders.entry(sender).or_default().push_back(item);
         if self.count < UNSCHEDULED_ANNOUNCEMENTS_MAX {
@@ -99,12 +93,12 @@ impl Unscheduled {
     pub fn list_verified(
         &mut self,
         chain_id: &ChainId,
-        filter: impl Fn(&PublicKey, PeerKey, &CommitmentKey) -> bool,
+        filter: impl Fn(&CommitmentKey) -> bool,
         count_max: usize,
     ) -> Vec<Announcement> {
         let mut items: Vec<_> = (self.senders.iter_mut())
             .flat_map(|(sender, list)| list.iter_mut().map(move |item| (sender, item)))
-            .filter(|(sender, item)| filter(sender, item.source, &item.get_key()))
+            .filter(|(_, item)| filter(&item.get_key()))
             .collect();
         items.sort_by_key(|(_, item)| Reverse(item.get_key()));
         let (mut announcements, mut forgers) = (Vec::<Announcement>::new(), BTreeSet::new());
@@ -137,8 +131,7 @@ impl Unscheduled {
                 contested_keys.insert(item.get_key());
             }
         }
-        let sides =
-            self.list_verified(chain_id, |_, _, key| contested_keys.contains(key), usize::MAX);
+        let sides = self.list_verified(chain_id, |key| contested_keys.contains(key), usize::MAX);
         (sides.windows(2).map(|pair| Equivocation { first: pair[0], second: pair[1] }))
             .filter(|proof| CommitmentKey::from(proof) == (&proof.second.commitment).into())
             .collect()

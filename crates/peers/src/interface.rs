@@ -92,6 +92,8 @@ pub enum CloseReason {
     Banned,
     #[error("the operator has banned the identity")]
     BannedByOperator,
+    #[error("it lacks the extension `segment`, so it runs release 0.4.0 or earlier: upgrade it")]
+    UnsupportedRelease,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -86,6 +86,7 @@ impl Extensions {
     /// Requests for the commitment of one block, which the receiver may forward.
     pub const LOOKUP: Self = Self(1 << 4);
     /// Catch-up lists only the turns that it names, in full pages, and several requests may be open.
+    /// A peer without it is refused.
     pub const SEGMENT: Self = Self(1 << 5);
     /// An origin can ask a peer to send it no offers.
     pub const STANDBY: Self = Self(1 << 6);

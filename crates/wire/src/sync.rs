@@ -64,7 +64,6 @@ pub struct BucketDigest {
 impl_field!(BucketDigest { index, digest });
 
 /// Asks for the commitments from `last_block` down to `first_height`, inclusive. Replies come in order.
-/// Without [`crate::Extensions::SEGMENT`], the sender waits for each before its next request.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SyncRequest {
     pub first_height: u64,

@@ -180,7 +180,7 @@ pub struct RelaySection {
     pub max_witness_mib: Option<u64>,
     /// With at least one, a node that the roster omits is an observer.
     pub observer_slots: Option<usize>,
-    /// The share of nodes that lacks every wire extension.
+    /// The share of nodes that lacks every optional wire extension.
     pub base_protocol_fraction: Option<f64>,
 }
 

@@ -174,7 +174,7 @@ impl Setup {
             extensions: if node.has_extensions {
                 Extensions::SUPPORTED
             } else {
-                Extensions::default()
+                Extensions::SEGMENT
             },
             release: String::new(),
             seed: self.plan.derive_seed("relay", &[index, start_count]),

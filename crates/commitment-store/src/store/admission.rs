@@ -28,10 +28,7 @@ impl CommitmentStore {
         self.hold_if_unscheduled(now, peer, announcement);
         let class = self.receive_announcement(now, Some(peer), announcement, Channel::Flood)?;
         let key = CommitmentKey::from(&announcement.commitment);
-        if class == FrameClass::Useful
-            && (!self.catch_up.is_confirmed(key.height)
-                || self.catch_up.block_checks.contains_key(&key))
-        {
+        if class == FrameClass::Useful && !self.catch_up.is_confirmed(key.height) {
             self.send_requests(now);
         }
         Ok(class)
@@ -41,7 +38,7 @@ impl CommitmentStore {
         if !self.chain.is_scheduled(&(&announcement.commitment).into())
             && let Some(identity) = self.client.get_identity(peer)
         {
-            self.unscheduled.add_announcement(identity, peer, *announcement);
+            self.unscheduled.add_announcement(identity, *announcement);
             self.outputs.extend(self.unscheduled.take_record(now).map(Output::Persist));
         }
     }
@@ -239,9 +236,8 @@ impl CommitmentStore {
                     || self.quota.try_charge_forward(now, &self.chain, &key))
                     && (self.is_quota_exempt(&key) || self.quota.try_charge_shared_forward(now, 1));
                 // A tombstone shows that this was the choice, so a conflict must not discard it.
-                let is_final = self.tombstones.contains_key(&key)
-                    || (self.catch_up.is_confirmed(key.height)
-                        && !self.catch_up.start_block_check(key, false));
+                let is_final =
+                    self.tombstones.contains_key(&key) || self.catch_up.is_confirmed(key.height);
                 self.add_choice(verified, peer, should_forward, is_final);
             }
         }

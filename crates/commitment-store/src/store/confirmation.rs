@@ -122,21 +122,7 @@ impl CommitmentStore {
         self.persist_unrecovered_heights();
         let keys: Vec<_> =
             confirmed.list_ranges().flat_map(|it| self.table.list_keys(it)).collect();
-        for key in keys.into_iter().rev() {
-            let is_from_catch_up = !self.client.announced_keys.contains(&key);
-            if self.table.has_tentative_choice(&key)
-                && !self.catch_up.start_block_check(key, is_from_catch_up)
-            {
-                self.reserve_choice(key);
-            }
-        }
-        for key in std::mem::take(&mut self.catch_up.block_checks.released_keys) {
-            if self.catch_up.is_confirmed(key.height)
-                && !self.catch_up.block_checks.contains_key(&key)
-            {
-                self.reserve_choice(key);
-            }
-        }
+        keys.into_iter().rev().for_each(|key| self.reserve_choice(key));
         if self.catch_up.has_completed() && !std::mem::replace(&mut self.has_caught_up, true) {
             self.persist_record(match self.catch_up.recovery.is_first_start {
                 true => StoreRecord::CaughtUpFromEmpty,

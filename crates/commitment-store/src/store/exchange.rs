@@ -44,13 +44,6 @@ impl CommitmentStore {
         self.send_request(now, peer);
     }
 
-    /// Call it for a peer or an observer that has the extension `segment`, before its first request or reply.
-    pub fn enable_segments(&mut self, now: Timestamp, peer: PeerKey) {
-        self.client.enable_segments(peer);
-        self.server.enable_segments(peer);
-        self.send_request(now, peer);
-    }
-
     /// Both ends may have finalized a block, with different sides, while they were apart. Where this
     /// node has no entry, it fetches the proofs for its other peers.
     pub(super) fn compare_final_heights(&mut self, peer: PeerKey) {
@@ -85,11 +78,7 @@ impl CommitmentStore {
     ) -> Result<FrameClass, Box<Offense>> {
         let identity = self.client.get_identity(peer).or(self.observers.get(peer).copied());
         let is_expected = identity.is_some_and(|identity| {
-            self.server.queue_request(
-                now,
-                (peer, identity, self.observers.contains_key(peer)),
-                request,
-            )
+            self.server.queue_request((peer, identity, self.observers.contains_key(peer)), request)
         });
         self.send_replies(now);
         Ok(if is_expected { FrameClass::Surplus } else { FrameClass::Useless })
@@ -104,16 +93,13 @@ impl CommitmentStore {
         reply: &SyncReply,
     ) -> Result<FrameClass, Box<Offense>> {
         self.catch_up.advance_clock(now);
-        let Some((kind, lookup_key)) = self.client.get_open_request(peer) else {
+        let Some(kind) = self.client.get_open_request(peer) else {
             return Ok(FrameClass::Useless);
         };
         let channel = if kind.is_catch_up() { Channel::CatchUp } else { Channel::Reconciliation };
-        let has_news = lookup_key.is_none() && self.receive_page(now, peer, reply, channel)?;
+        let has_news = self.receive_page(now, peer, reply, channel)?;
         let is_awaited =
             self.client.complete_request(now, peer, reply, &mut borrow_sync_state!(self))?;
-        if let Some(key) = lookup_key {
-            self.handle_sync_lookup_reply(now, key, reply)?;
-        }
         self.confirm_heights(now);
         self.send_request(now, peer);
         Ok(if has_news || is_awaited { FrameClass::Useful } else { FrameClass::Surplus })

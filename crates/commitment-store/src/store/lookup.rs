@@ -4,11 +4,11 @@
 //! *recalls* the commitment of a height that is final here: it admits the one that it had before, or
 //! without a tombstone the only one that its peers have once it has caught up. Its own validator does
 //! not see that commitment. The node may have lost its choice unknowingly, so another side in a peer's
-//! tombstone, or at a peer without the extension for lookups, counts too.
+//! tombstone counts too.
 
 use witness_commitment::{Announcement, VerifiedAnnouncement};
 use witness_primitives::{FrameClass, PeerKey, SECOND_US, Timestamp};
-use witness_wire::{LookupReply, LookupRequest, SyncReply};
+use witness_wire::{LookupReply, LookupRequest};
 
 use super::admission::Channel;
 use crate::lookups::Lookup;
@@ -33,7 +33,6 @@ impl CommitmentStore {
         let Some(key) = self.chain.get_scheduled_key(block) else { return };
         self.verify_choice(now, key);
         self.apply_header_root(now, key);
-        self.prioritize_block_check(key);
         let is_needed = match self.table.get_choice(&key) {
             // The peers may have removed the commitment, and then cannot fetch the body.
             Some(_) => body == BodyState::Stalled,
@@ -48,12 +47,6 @@ impl CommitmentStore {
                 None => self.lookups.add_commitment_demand(now, key),
             }
             self.request_pin(now, key);
-        }
-    }
-
-    fn prioritize_block_check(&mut self, key: CommitmentKey) {
-        if self.catch_up.block_checks.contains_key(&key) {
-            self.catch_up.block_checks.demanded_key = Some(key);
         }
     }
 
@@ -79,9 +72,6 @@ impl CommitmentStore {
         let key = CommitmentKey::from(request.header);
         self.verify_choice(now, key);
         if self.chain.is_scheduled(&key) {
-            if service != LookupService::Reply {
-                self.prioritize_block_check(key);
-            }
             if let (LookupService::Follow, Some(witness_root)) = (service, request.pinned_root) {
                 self.follow_pin(now, key, Pin { witness_root, witness_len: request.pinned_len });
             }
@@ -106,10 +96,6 @@ impl CommitmentStore {
         self.send_lookup_reply(peer, key, self.list_removed_announcements(key));
         self.forward_lookups(now);
         self.advance_lookup(now, key);
-        // Each node that forwards a request lowers its hop limit.
-        if request.hop_limit >= limits::LOOKUP_HOP_LIMIT {
-            self.client.list_repairs_mut().for_each(|repair| repair.record_own_lookup(key, peer));
-        }
         FrameClass::Control
     }
 
@@ -169,21 +155,6 @@ impl CommitmentStore {
         if is_free { FrameClass::Useful } else { FrameClass::Surplus }
     }
 
-    /// Handles the `reply` of a peer without the extension to the lookup of `key`.
-    pub(super) fn handle_sync_lookup_reply(
-        &mut self,
-        now: Timestamp,
-        key: CommitmentKey,
-        reply: &SyncReply,
-    ) -> Result<(), Box<Offense>> {
-        let proof_sides = reply.equivocations.iter().flat_map(|it| [&it.first, &it.second]);
-        for side in proof_sides.chain(&reply.announcements) {
-            self.insert_side(key, side, |lookup| &mut lookup.disputing_sides)?;
-        }
-        self.advance_lookup(now, key);
-        Ok(())
-    }
-
     fn forward_lookups(&mut self, now: Timestamp) {
         while let Some(key) = self.lookups.pop_forwarded_key(now) {
             self.advance_lookup(now, key);
@@ -194,9 +165,6 @@ impl CommitmentStore {
         self.forward_lookups(now);
         self.lookups.list_keys().into_iter().for_each(|key| self.advance_lookup(now, key));
         self.lookups.remove_expired(now);
-        self.client
-            .list_repairs_mut()
-            .for_each(|it| it.retain_lookups(|key| self.lookups.is_open(key)));
     }
 
     /// Returns true if this node lacks a commitment for `key`, and could admit one.
@@ -251,11 +219,8 @@ impl CommitmentStore {
         if lookup.is_for_verdict && self.chain.is_scheduled(&key) {
             (lookup.is_for_verdict, lookup.sides) = (false, Vec::new());
         }
-        if !lookup.sides.is_empty() {
-            self.client.list_repairs_mut().for_each(|repair| repair.record_lookup_side(&key));
-        }
         let (is_final_at_peer, skips_search) = (lookup.is_final_at_peer, lookup.skips_search);
-        if !lookup.is_for_verdict && !self.client.is_lookup_pending(now, &key, &self.catch_up) {
+        if !lookup.is_for_verdict {
             let mut sides = std::mem::take(&mut lookup.sides);
             if let [side] = sides[..] {
                 sides.extend(
@@ -278,7 +243,6 @@ impl CommitmentStore {
             if let Some(lookup) = self.lookups.get_lookup_mut(&key) {
                 lookup.has_asked_all_peers = self.catch_up.is_ready();
             }
-            self.queue_sync_lookups(now, key);
             let pin = self.table.get_entry(&key).and_then(|entry| entry.conflict.as_ref()?.pin);
             let request = LookupRequest {
                 header: key.into(),
@@ -296,24 +260,6 @@ impl CommitmentStore {
                     LookupRequest { hop_limit: if is_last_hop { 0 } else { hop_limit }, ..request };
                 self.outputs
                     .push_back(Output::Send(peer, StoreMessage::LookupRequest(Box::new(request))));
-            }
-        }
-    }
-
-    /// Asks each peer without the extension once, if a recall of `key` would be a new choice.
-    fn queue_sync_lookups(&mut self, now: Timestamp, key: CommitmentKey) {
-        let is_new_choice = self.chain.is_finalized(key.height)
-            && self.table.get_entry(&key).is_none()
-            && !self.tombstones.contains_key(&key);
-        let peers =
-            self.client.list_peers().filter(|it| is_new_choice && !self.lookups.has_peer(*it));
-        for peer in Vec::from_iter(peers) {
-            if let Some(lookup) = self.lookups.get_lookup_mut(&key)
-                && let Some(repair) = self.client.get_repair_mut(peer)
-                && lookup.sync_peers.insert(peer)
-            {
-                repair.queue_lookup(key, lookup.requesters.first().copied());
-                self.send_request(now, peer);
             }
         }
     }

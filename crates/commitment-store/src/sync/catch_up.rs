@@ -17,14 +17,13 @@ use witness_commitment::PublicKey;
 use witness_primitives::{MILLISECOND_US, Timestamp};
 
 use super::Recovery;
-use super::block_checks::BlockChecks;
 use super::tally::{Count, Tallies, Tally, find_heights};
 use super::vote::Role;
+use crate::Schedule;
 use crate::chain::Chain;
 use crate::height_set::HeightSet;
 use crate::heights::Heights;
 use crate::limits::{NEAR_HEIGHT_COUNT, UNRECOVERED_RANGES_MAX};
-use crate::{CommitmentKey, Schedule};
 
 /// A longer gap between two calls means that this process was paused, and could read no reply.
 const CLOCK_STEP_US_MAX: u64 = 200 * MILLISECOND_US;
@@ -32,7 +31,6 @@ const CLOCK_STEP_US_MAX: u64 = 200 * MILLISECOND_US;
 #[derive(Debug, Default)]
 pub(crate) struct CatchUp {
     pub recovery: Recovery,
-    pub block_checks: BlockChecks,
     /// From this height on, this node is no member of the network.
     pub own_removal_height: Option<u64>,
     /// That of the latest roster: 0 without one, and `u64::MAX` for a private node. `None` until it is set.
@@ -236,16 +234,6 @@ impl CatchUp {
         !self.unconfirmed_heights.contains(height) || self.forced_heights.contains(height)
     }
 
-    /// Returns true if the first choice for `key`, at a confirmed height, must wait for [`BlockChecks`].
-    /// Unless `is_from_catch_up`, a block above the chain's height at the start does not.
-    pub fn start_block_check(&mut self, key: CommitmentKey, is_from_catch_up: bool) -> bool {
-        let may_be_lost = is_from_catch_up || Some(key.height) <= self.block_checks.start_height;
-        if may_be_lost && !self.forced_heights.contains(key.height) {
-            self.block_checks.add_key(key, &self.tallies);
-        }
-        self.block_checks.contains_key(&key)
-    }
-
     /// Returns true if the node may sign at `height`. The operator's command does not permit that.
     pub fn may_sign(&self, height: u64) -> bool {
         !self.unconfirmed_heights.contains(height)
@@ -344,16 +332,10 @@ impl CatchUp {
     pub fn handle_timeout(&mut self, now: Timestamp) {
         self.advance_clock(now);
         self.tallies.expire_waits();
-        self.block_checks.expire_queues(self.tallies.timer.clock);
     }
 
     /// Applies the rules, and returns the heights that they newly confirm.
     pub fn confirm_heights(&mut self, chain: &Chain) -> HeightSet {
-        // After the start it can only fall, with a rollback.
-        let height = chain.list_headers(Heights::ALL).next_back().map(|key| key.height);
-        if !self.tallies.timer.has_start_ended() || height < self.block_checks.start_height {
-            self.block_checks.start_height = height;
-        }
         if self.is_ready && self.has_had_quorum() && !std::mem::take(&mut self.tallies.is_changed) {
             return HeightSet::default();
         }
@@ -458,7 +440,6 @@ impl CatchUp {
     /// Lets the node accept commitments at all heights. Returns those that are unconfirmed.
     pub fn force_confirmation(&mut self) -> HeightSet {
         (self.is_ready, self.tallies.is_changed) = (true, true);
-        self.block_checks.expire_queues(Timestamp::MAX);
         self.forced_heights = self.unconfirmed_heights.clone();
         self.forced_heights.clone()
     }

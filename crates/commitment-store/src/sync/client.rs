@@ -9,7 +9,6 @@ use witness_wire::{BUCKET_HEIGHT_COUNT, BlockId, SyncReply};
 use super::repair::{RETRY_US, Repair};
 use super::segments::{check_full_page, list_live_segments};
 use super::session::{RequestKind, Session};
-use super::vote::TIMEOUT_US;
 use super::*;
 use crate::heights::Heights;
 use crate::limits::{SEGMENT_BURST_SIGNATURES, SEGMENT_SIGNATURES_PER_S};
@@ -50,10 +49,6 @@ impl SyncClient {
         self.sessions.insert(peer, Session::new(now, identity, state));
     }
 
-    pub fn enable_segments(&mut self, peer: PeerKey) {
-        self.sessions.get_mut(peer).into_iter().for_each(|session| session.has_segments = true);
-    }
-
     pub fn remove_peer(&mut self, peer: PeerKey) {
         self.sessions.remove(peer);
     }
@@ -86,22 +81,6 @@ impl SyncClient {
             true => self.queue_repair(heights),
             false => self.list_repairs_mut().for_each(|repair| repair.queue_retry(now, heights)),
         }
-    }
-
-    /// Returns true if a peer has yet to answer [`Repair::queue_lookup`] for `key`, and is not the cause
-    /// of that delay.
-    pub fn is_lookup_pending(
-        &self,
-        now: Timestamp,
-        key: &CommitmentKey,
-        catch_up: &CatchUp,
-    ) -> bool {
-        let clock = catch_up.tallies.timer.clock;
-        self.sessions.values().any(|Session { open_requests, repair, identity, .. }| {
-            (repair.has_lookup(key) || open_requests.iter().any(|it| it.lookup_key == Some(*key)))
-                && open_requests.front().is_none_or(|it| clock < it.sent_at + TIMEOUT_US)
-                && self.accounts.get(identity).is_none_or(|it| it.budget.get_debt_end() <= now)
-        })
     }
 
     /// Records a new announcement, whose segment catch-up then covers first.
@@ -162,9 +141,9 @@ impl SyncClient {
         }
     }
 
-    /// Returns the kind of the oldest open request to `peer`, and its key if it is a lookup.
-    pub fn get_open_request(&self, peer: PeerKey) -> Option<(RequestKind, Option<CommitmentKey>)> {
-        self.sessions.get(peer)?.open_requests.front().map(|open| (open.kind, open.lookup_key))
+    /// Returns the kind of the oldest open request to `peer`.
+    pub fn get_open_request(&self, peer: PeerKey) -> Option<RequestKind> {
+        self.sessions.get(peer)?.open_requests.front().map(|open| open.kind)
     }
 
     /// Closes that request, after the items of `reply` were applied. Returns true for a full page that
@@ -182,7 +161,7 @@ impl SyncClient {
         let requested = BlockId::build_first(request.first_height)..request.last_block;
         let next_block = reply.next_block.filter(|block| requested.contains(block));
         let is_full = match next_block.filter(|_| request.catch_up.is_some()) {
-            Some(block) => check_full_page((request, reply, block), session.has_segments, state)?,
+            Some(block) => check_full_page(request, reply, block, state)?,
             None => false,
         };
         let open = session.open_requests.pop_front().expect("a request is open");

@@ -7,7 +7,6 @@
 //!
 //! **Repair** recovers announcements that a running node has missed or refused.
 
-mod block_checks;
 mod catch_up;
 mod client;
 mod page;

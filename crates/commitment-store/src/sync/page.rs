@@ -1,12 +1,11 @@
 //! The commitments in one reply, from the highest block down.
 //!
-//! A reply lists the producers of the turns that the request names. Elsewhere it lists those of this
-//! node's schedule, unless the request is for segments. A page for segments is truncated only if it is full.
+//! A reply for catch-up lists the producers of the turns that the request names, and is truncated only if
+//! it is full. One for repair lists those of this node's schedule.
 
 use std::collections::BTreeMap;
 
-use witness_commitment::{Announcement, PublicKey};
-use witness_primitives::PeerKey;
+use witness_commitment::Announcement;
 use witness_wire::{SyncReply, SyncRequest};
 
 use super::{
@@ -40,32 +39,23 @@ pub(crate) struct Page {
 impl Page {
     pub fn build(
         request: &SyncRequest,
-        (peer, identity, has_segments): (PeerKey, &PublicKey, bool),
         state: &mut SyncState,
         unscheduled: &mut Unscheduled,
     ) -> Self {
         let (mut page, chain) = (Self::default(), state.chain);
-        let is_for_segments = has_segments && request.catch_up.is_some();
-        let count_max =
-            if is_for_segments { SEGMENT_PAGE_SIGNATURES } else { SYNC_PAGE_SIGNATURES_MAX };
+        let count_max = if request.catch_up.is_some() {
+            SEGMENT_PAGE_SIGNATURES
+        } else {
+            SYNC_PAGE_SIGNATURES_MAX
+        };
         page.shared_heights = chain.get_schedule().find_matching_heights(request.get_turns());
-        if request.catch_up.is_some() && !has_segments {
-            let named = HeightSet::from_turns(request.get_turns());
-            let unnamed = state.catch_up.tallies.scheduled_heights.difference(&named);
-            page.shared_heights = page.shared_heights.union(&unnamed);
-        }
         page.add_entries(request, count_max, state);
 
-        // A requester that names no turns gets what it has announced itself on an earlier connection: it
-        // may have had a newer schedule, and lost its disk since.
-        let is_requested = |sender: &PublicKey, source: PeerKey, key: &CommitmentKey| {
+        let is_requested = |key: &CommitmentKey| {
             let is_on_page = key.height >= request.first_height
                 && key.get_block() <= request.last_block
                 && Some(key.get_block()) > page.reply.next_block;
-            let is_returned = request.catch_up.is_none()
-                && (sender == identity && source != peer)
-                && key.height <= chain.get_last_scheduled_height();
-            is_on_page && (is_returned || is_named(request, key))
+            is_on_page && is_named(request, key)
         };
         // A key has at most two, so at least one key is left over if the list is incomplete.
         for announcement in unscheduled.list_verified(state.chain_id, is_requested, count_max + 3) {

@@ -3,23 +3,18 @@
 //! It asks on connect, after a change of the schedule or the witness limit, and for a header that has
 //! no commitment. Each request has digests of what the node holds, so peers that agree exchange two small frames.
 
-use std::collections::VecDeque;
-
-use witness_primitives::{MILLISECOND_US, PeerKey, SECOND_US, Timestamp};
+use witness_primitives::{SECOND_US, Timestamp};
 
 use super::session::RequestKind;
+use crate::BlockId;
 use crate::chain::Chain;
 use crate::heights::Heights;
 use crate::schedule_heights::ScheduleHeights;
-use crate::{BlockId, CommitmentKey};
 
 /// Heights that a signer's quota refused are requested again after this time.
 pub(super) const RETRY_US: u64 = 4 * SECOND_US;
 /// A range of fewer heights than this does not wait for the end of a longer one.
 const QUERY_HEIGHT_COUNT: u64 = 64;
-/// The time between two lookups at a peer that lacks their extension. Their replies then use half of
-/// the rate of the budget.
-const LOOKUP_INTERVAL_US: u64 = 125 * MILLISECOND_US;
 
 /// The part of a range that no page has covered yet.
 #[derive(Clone, Copy, Debug)]
@@ -28,17 +23,6 @@ struct Cursor {
     last_block: BlockId,
     /// Otherwise it ends at finality.
     covers_final_heights: bool,
-}
-
-/// The groups of queued lookups are served round-robin.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct LookupGroup {
-    /// `None` for this node.
-    requester: Option<PeerKey>,
-    /// A peer has supplied a commitment, so the block is not invented. A requester also forwards floods of others.
-    has_side: bool,
-    /// The requester needs the block itself.
-    is_own: bool,
 }
 
 #[derive(Debug, Default)]
@@ -51,8 +35,6 @@ pub(crate) struct Repair {
     /// Of a long range, and of a query.
     cursors: [Option<Cursor>; 2],
     retry: Option<(Heights, Timestamp)>,
-    lookups: VecDeque<(CommitmentKey, LookupGroup)>,
-    lookup_at: Timestamp,
 }
 
 impl Repair {
@@ -63,43 +45,6 @@ impl Repair {
     pub fn queue_retry(&mut self, now: Timestamp, heights: Heights) {
         let (queued, due_at) = self.retry.unwrap_or((heights, now + RETRY_US));
         self.retry = Some((heights.join(Some(queued)), due_at));
-    }
-
-    /// Queues a request for the block of `key`, to a peer that lacks the extension `lookup`.
-    pub fn queue_lookup(&mut self, key: CommitmentKey, requester: Option<PeerKey>) {
-        self.lookups.push_back((key, LookupGroup { requester, has_side: false, is_own: false }));
-    }
-
-    /// Adds a queued `key` to the group of the blocks that `requester` needs itself.
-    pub fn record_own_lookup(&mut self, key: CommitmentKey, requester: PeerKey) {
-        let group = LookupGroup { requester: Some(requester), has_side: false, is_own: true };
-        if self.has_lookup(&key) && !self.lookups.contains(&(key, group)) {
-            self.lookups.push_back((key, group));
-        }
-    }
-
-    pub fn has_lookup(&self, key: &CommitmentKey) -> bool {
-        self.lookups.iter().any(|(queued, _)| queued == key)
-    }
-
-    /// Sets [`LookupGroup::has_side`] for `key`.
-    pub fn record_lookup_side(&mut self, key: &CommitmentKey) {
-        self.lookups
-            .iter_mut()
-            .for_each(|(queued, group)| group.has_side |= queued == key && !group.is_own);
-    }
-
-    pub fn retain_lookups(&mut self, is_open: impl Fn(&CommitmentKey) -> bool) {
-        self.lookups.retain(|(key, _)| is_open(key));
-    }
-
-    /// Takes the next lookup, and moves the others of its group to the end of the queue.
-    pub(super) fn pop_lookup(&mut self, now: Timestamp) -> Option<CommitmentKey> {
-        let (key, group) = self.lookups.pop_front_if(|_| now >= self.lookup_at)?;
-        self.lookups.retain(|(queued, _)| *queued != key);
-        self.lookups.make_contiguous().sort_by_key(|(_, other)| *other == group);
-        self.lookup_at = now + LOOKUP_INTERVAL_US;
-        Some(key)
     }
 
     /// Returns the first height and the last block of the next request of `kind`, if one is due at

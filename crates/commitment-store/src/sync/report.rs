@@ -18,7 +18,7 @@ const PEERS_DIGEST_CONTEXT: &str = "witness-relay catch-up peers v1";
 /// Sets the fields of the page's reply that describe this node.
 pub(super) fn add_report(
     page: &mut Page,
-    (requester, has_segments): (&PublicKey, bool),
+    requester: &PublicKey,
     request: &SyncRequest,
     SyncState { chain, catch_up, .. }: &SyncState,
     unscheduled: &Unscheduled,
@@ -74,16 +74,12 @@ pub(super) fn add_report(
             .flatten(),
         forced_heights: forced.intersection(&valid).to_ranges(),
     };
-    limit_report(&mut report, request, has_segments);
+    limit_report(&mut report, request);
     reply.catch_up = Some(report);
 }
 
 /// Returns the report of `reply` within its limits, or the equivalent of its stage if it has none.
-pub(super) fn read_report(
-    reply: &SyncReply,
-    request: &SyncRequest,
-    has_segments: bool,
-) -> CatchUpReport {
+pub(super) fn read_report(reply: &SyncReply, request: &SyncRequest) -> CatchUpReport {
     let list_heights =
         |stage| Vec::from_iter((reply.stage == stage).then_some(0..=reply.last_stage_height));
     let mut report = reply.catch_up.clone().unwrap_or_else(|| CatchUpReport {
@@ -92,13 +88,13 @@ pub(super) fn read_report(
         majority_heights: list_heights(SyncStage::HeardMajority),
         ..CatchUpReport::default()
     });
-    limit_report(&mut report, request, has_segments);
+    limit_report(&mut report, request);
     report
 }
 
 /// At the limit, a stage applies to fewer heights, and a report of commitments to more.
-fn limit_report(report: &mut CatchUpReport, request: &SyncRequest, has_segments: bool) {
-    let count_max = HEIGHT_RANGES_MAX + if has_segments { request.get_turns().len() } else { 0 };
+fn limit_report(report: &mut CatchUpReport, request: &SyncRequest) {
+    let count_max = HEIGHT_RANGES_MAX + request.get_turns().len();
     for ranges in
         [&mut report.ready_heights, &mut report.majority_heights, &mut report.forced_heights]
     {

@@ -6,13 +6,12 @@
 use std::collections::BTreeSet;
 
 use witness_commitment::{Announcement, PublicKey};
-use witness_primitives::SECOND_US;
 use witness_wire::{BUCKET_HEIGHT_COUNT, CatchUpRequest, SyncReply, SyncRequest, SyncStage};
 
 use super::report::{compute_peers_digest, read_report};
-use super::session::{OpenRequest, RequestKind};
-use super::vote::{TIMEOUT_US, Vote};
-use super::{SyncState, count_signatures, find_named_producer};
+use super::session::OpenRequest;
+use super::vote::Vote;
+use super::{SyncState, find_named_producer};
 use crate::chain::Chain;
 use crate::height_set::HeightSet;
 use crate::heights::Heights;
@@ -22,12 +21,6 @@ use crate::{BlockId, CommitmentKey, Offense, VersionedTurn, verify_equivocation}
 
 /// The lowest turns that a request names before the peer's fence shows which ones are needed.
 const DEFAULT_TURN_COUNT: usize = 16;
-/// A peer without the extension `segment` reads no more turns of a request.
-const BASE_TURNS_MAX: usize = 32;
-/// Such a peer fills up to half of a page with other signers, so this many count as a full page.
-const BASE_FULL_PAGE_SIGNATURES: usize = SYNC_PAGE_SIGNATURES_MAX / 2;
-/// Its shorter pages prove nothing. They are awaited for this long in total, unless they are empty or for a live segment.
-const BASE_PAGING_TIMEOUT_US: u64 = 10 * SECOND_US;
 /// A peer whose votes have this many ranges, beyond four for each turn, is not polled.
 const VOTE_RANGES_MAX: usize = 256;
 
@@ -79,7 +72,7 @@ pub(super) fn find_needed_heights(
 /// the others from `heights`.
 pub(super) fn build_request(
     heights: &mut HeightSet,
-    (identity, has_segments): (&PublicKey, bool),
+    identity: &PublicKey,
     item_limit: usize,
     state: &mut SyncState,
 ) -> Option<SyncRequest> {
@@ -101,7 +94,7 @@ pub(super) fn build_request(
             .iter()
             .filter(move |turn| heights.overlaps(Heights::new(turn.first_height, turn.last_height)))
     };
-    let turn_limit = item_limit.min(if has_segments { SEGMENT_TURNS_MAX } else { BASE_TURNS_MAX });
+    let turn_limit = item_limit.min(SEGMENT_TURNS_MAX);
     // A limit shows that the peer has just truncated a page, and may hold something in each further turn.
     let is_limited = item_limit < SYNC_DIGESTS_MAX;
     let fenced = heights.intersection(&peer.find_heights(|vote| vote.is_fenced || is_limited));
@@ -124,24 +117,12 @@ pub(super) fn build_request(
     Some(request)
 }
 
-/// Builds the request for the next block that `identity` has to check.
-pub(super) fn build_block_request(
-    identity: &PublicKey,
-    SyncState { chain, table, catch_up, .. }: &mut SyncState,
-) -> Option<SyncRequest> {
-    let key = catch_up
-        .block_checks
-        .select_key(identity, |key| chain.is_scheduled(key) && table.has_tentative_choice(key))?;
-    let turns = chain.get_schedule().get_turns_within(Heights::from_height(key.height)).to_vec();
-    let catch_up = Some(Box::new(CatchUpRequest { needs_unscheduled: true, turns }));
-    Some(SyncRequest { catch_up, ..SyncRequest::new(key.height, key.get_block()) })
-}
-
 /// Returns true if `reply`, which ends above `next_block`, has enough valid and distinct signatures of
 /// the requested producers. Only they can make a peer need another request.
 pub(super) fn check_full_page(
-    (request, reply, next_block): (&SyncRequest, &SyncReply, BlockId),
-    has_segments: bool,
+    request: &SyncRequest,
+    reply: &SyncReply,
+    next_block: BlockId,
     SyncState { chain_id, chain, table, .. }: &SyncState,
 ) -> Result<bool, Box<Offense>> {
     let is_requested = |announcement: &Announcement| {
@@ -166,8 +147,7 @@ pub(super) fn check_full_page(
             verify_equivocation(proof, chain_id).map_err(Offense::from)?;
         }
     }
-    let count_min = if has_segments { SEGMENT_PAGE_SIGNATURES } else { BASE_FULL_PAGE_SIGNATURES };
-    Ok(ids.len() + 2 * proof_keys.len() >= count_min)
+    Ok(ids.len() + 2 * proof_keys.len() >= SEGMENT_PAGE_SIGNATURES)
 }
 
 /// Records the votes in the reply to `open`, and returns the heights that need no further request.
@@ -175,22 +155,19 @@ pub(super) fn record_reply(
     open: &OpenRequest,
     reply: &SyncReply,
     truncation: Option<(BlockId, bool)>,
-    (identity, has_segments): (PublicKey, bool),
+    identity: PublicKey,
     state: &mut SyncState,
 ) -> HeightSet {
-    let (request, delay_us) = (&open.request, state.catch_up.tallies.timer.clock - open.sent_at);
+    let request = &open.request;
     let next_block = truncation.and_then(|(block, _)| find_next_block(block, request, state));
     let covered =
         open.heights.difference(&HeightSet::from_last_height(next_block.map(|it| it.height)));
-    let SyncState { chain, table, catch_up, .. } = state;
+    let SyncState { chain, catch_up, .. } = state;
     let unnamed = (covered.intersection(&catch_up.tallies.scheduled_heights))
         .difference(&HeightSet::from_turns(request.get_turns()));
-    let report = read_report(reply, request, has_segments);
+    let report = read_report(reply, request);
     let has_same_peers = report.peers_digest.is_some()
         && report.peers_digest == compute_peers_digest(catch_up, &identity);
-    if !has_segments && matches!(truncation, Some((_, false))) {
-        catch_up.block_checks.add_peer(identity);
-    }
     catch_up.tallies.update_peer(identity, |peer| {
         peer.has_same_peers = has_same_peers;
         if let Some(block) = next_block
@@ -198,15 +175,7 @@ pub(super) fn record_reply(
         {
             peer.next_blocks.insert(block.height, block);
         }
-        if let Some((block, false)) = truncation {
-            peer.short_page_wait_us += delay_us;
-            let has_content = count_signatures(reply) > 0
-                || !report.unlisted_heights.is_empty()
-                || table.list_entries(block..=request.last_block).next().is_some();
-            let may_continue = !has_segments && open.kind == RequestKind::History && has_content;
-            peer.is_stalling |=
-                !may_continue || peer.short_page_wait_us + TIMEOUT_US > BASE_PAGING_TIMEOUT_US;
-        }
+        peer.is_stalling |= matches!(truncation, Some((_, false)));
         // Catch-up admits nothing at final heights.
         let final_heights = HeightSet::from_last_height(chain.get_finalized_height());
         peer.edit_votes(&final_heights, |vote| {

@@ -1,14 +1,14 @@
 //! The queue of peers' requests. A peer over its budget waits for its reply.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use witness_commitment::PublicKey;
 use witness_primitives::{PeerKey, Timestamp, TokenBucket};
 use witness_wire::SyncRequest;
 
+use super::SyncState;
 use super::page::Page;
 use super::report::add_report;
-use super::{ReadBudget, SyncState, compute_request_cost};
 use crate::limits::*;
 use crate::unscheduled::Unscheduled;
 
@@ -17,8 +17,6 @@ const VERIFICATION_COST: u64 = 2048;
 
 #[derive(Debug, Default)]
 struct Account {
-    /// A peer with the extension `segment` paces its requests itself.
-    requests: ReadBudget,
     replies: TokenBucket<SYNC_PEER_BURST_BYTES, SYNC_PEER_BYTES_PER_S>,
     reply_frames: TokenBucket<SYNC_PEER_BURST_REPLIES, SYNC_PEER_REPLIES_PER_S>,
 }
@@ -28,14 +26,12 @@ struct Requester {
     peer: PeerKey,
     identity: PublicKey,
     is_observer: bool,
-    has_segments: bool,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct SyncServer {
     /// Each peer's are in order of arrival. The peers take turns.
     requests: Vec<(Requester, SyncRequest)>,
-    segment_peers: BTreeSet<PeerKey>,
     /// By identity, so that they survive a reconnect. One with full budgets is removed.
     accounts: BTreeMap<PublicKey, Account>,
     /// For peers, and for observers.
@@ -43,26 +39,17 @@ pub(crate) struct SyncServer {
 }
 
 impl SyncServer {
-    pub fn enable_segments(&mut self, peer: PeerKey) {
-        self.segment_peers.insert(peer);
-    }
-
-    /// Returns false if `peer` has too many open requests, or did not wait for its budget.
+    /// Returns false if `peer` has too many open requests.
     pub fn queue_request(
         &mut self,
-        now: Timestamp,
         (peer, identity, is_observer): (PeerKey, PublicKey, bool),
         request: &SyncRequest,
     ) -> bool {
-        let has_segments = self.segment_peers.contains(&peer);
-        let count_max = if has_segments { SEGMENT_OPEN_REQUESTS_MAX } else { 1 };
-        if self.requests.iter().filter(|(it, _)| it.peer == peer).count() >= count_max {
+        if self.requests.iter().filter(|(it, _)| it.peer == peer).count()
+            >= SEGMENT_OPEN_REQUESTS_MAX
+        {
             return false;
         }
-        let budget = &mut self.accounts.entry(identity).or_default().requests;
-        // Only a reconnect lets a request arrive during a debt.
-        let is_within_budget =
-            has_segments || budget.try_charge(now, compute_request_cost(request));
         let mut request = request.clone();
         request.digests.truncate(SYNC_DIGESTS_MAX);
         if let Some(catch_up) = &mut request.catch_up {
@@ -70,19 +57,16 @@ impl SyncServer {
             catch_up.turns.retain(|turn| turn.first_height <= turn.last_height);
             catch_up.turns.dedup_by(|turn, previous| turn.first_height <= previous.last_height);
         }
-        self.requests.push((Requester { peer, identity, is_observer, has_segments }, request));
-        is_within_budget
+        self.requests.push((Requester { peer, identity, is_observer }, request));
+        true
     }
 
     pub fn remove_peer(&mut self, peer: PeerKey) {
         self.requests.retain(|(requester, _)| requester.peer != peer);
-        self.segment_peers.remove(&peer);
     }
 
     pub fn remove_full_budgets(&mut self, now: Timestamp) {
-        self.accounts.retain(|_, account| {
-            account.requests.get_used_percent(now) + account.replies.get_used_percent(now) > 0
-        });
+        self.accounts.retain(|_, account| account.replies.get_used_percent(now) > 0);
     }
 
     /// Answers the first request that the budgets permit. The caller must remove the page's `invalid_keys`.
@@ -96,15 +80,13 @@ impl SyncServer {
             let account = self.accounts.entry(requester.identity).or_default();
             let shared_budget = &self.shared_budgets[usize::from(requester.is_observer)];
             let has_budget = account.replies.get_debt_end() <= now;
-            account.requests.get_debt_end() <= now
-                && (has_budget || shared_budget.get_debt_end() <= now)
+            (has_budget || shared_budget.get_debt_end() <= now)
                 && account.reply_frames.try_charge(now, 1)
         })?;
-        let (Requester { peer, identity, is_observer, has_segments }, request) =
-            self.requests.remove(index);
+        let (Requester { peer, identity, is_observer }, request) = self.requests.remove(index);
         self.requests.sort_by_key(|(requester, _)| requester.peer == peer);
-        let mut page = Page::build(&request, (peer, &identity, has_segments), state, unscheduled);
-        add_report(&mut page, (&identity, has_segments), &request, state, unscheduled);
+        let mut page = Page::build(&request, state, unscheduled);
+        add_report(&mut page, &identity, &request, state, unscheduled);
         let is_paid = self.accounts.entry(identity).or_default().replies.try_charge(now, page.cost);
         let cost = page.verification_count as u64 * VERIFICATION_COST
             + if is_paid { 0 } else { page.cost };

@@ -12,10 +12,10 @@ use witness_wire::{SyncReply, SyncRequest};
 use super::repair::Repair;
 use super::segments::{self, find_needed_heights, list_live_segments};
 use super::{ReadBudget, SyncState};
+use crate::BlockId;
 use crate::height_set::HeightSet;
 use crate::heights::Heights;
 use crate::limits::{SEGMENT_OPEN_REQUESTS_MAX, SYNC_DIGESTS_MAX};
-use crate::{BlockId, CommitmentKey};
 
 /// A peer that is not ready, or whose schedule lags, is asked again after a quarter of the
 /// time since `backoff_started_at`, within these.
@@ -36,13 +36,9 @@ pub(crate) enum RequestKind {
     Live,
     /// Catch-up for any heights.
     History,
-    /// Catch-up for one block of [`super::block_checks`].
-    Block,
     /// Repair of a few heights.
     Query,
     Repair,
-    /// For one block, if the peer lacks the extension `lookup`.
-    Lookup,
 }
 
 impl RequestKind {
@@ -57,7 +53,6 @@ pub(super) struct OpenRequest {
     pub request: SyncRequest,
     /// For catch-up, the heights for which the reply counts.
     pub heights: HeightSet,
-    pub lookup_key: Option<CommitmentKey>,
     /// By the clock of catch-up.
     pub sent_at: Timestamp,
     /// The table's size when it was sent.
@@ -67,11 +62,10 @@ pub(super) struct OpenRequest {
 #[derive(Debug)]
 pub(super) struct Session {
     pub identity: PublicKey,
-    pub has_segments: bool,
     pub open_requests: VecDeque<OpenRequest>,
     pub repair: Repair,
     /// The least recently used one is first.
-    kinds: [RequestKind; 6],
+    kinds: [RequestKind; 4],
     item_limit: usize,
     /// The producers of the latest live requests, newest first. They take turns too.
     live_producers: VecDeque<PublicKey>,
@@ -87,14 +81,13 @@ impl Session {
     /// Catch-up must know that `identity` is connected.
     pub fn new(now: Timestamp, identity: PublicKey, state: &SyncState) -> Self {
         use RequestKind::*;
-        let mut kinds = [History, Live, Block, Query, Repair, Lookup];
+        let mut kinds = [History, Live, Query, Repair];
         // The first reply normally covers all heights. A peer must not avoid the live ones by reconnecting.
         if state.catch_up.tallies.timer.has_start_ended() {
             kinds.swap(0, 1);
         }
         Self {
             identity,
-            has_segments: false,
             open_requests: VecDeque::new(),
             repair: Default::default(),
             kinds,
@@ -142,8 +135,7 @@ impl Session {
         budget: ReadBudget,
         state: &mut SyncState,
     ) -> Option<&SyncRequest> {
-        let count_max = if self.has_segments { SEGMENT_OPEN_REQUESTS_MAX } else { 1 };
-        if self.open_requests.len() >= count_max {
+        if self.open_requests.len() >= SEGMENT_OPEN_REQUESTS_MAX {
             return None;
         }
         if let Some(height) = state.chain.get_finalized_height() {
@@ -151,24 +143,15 @@ impl Session {
         }
         let has_budget = budget.get_debt_end() <= now;
         let may_repair = has_budget && self.open_requests.iter().all(|it| it.kind.is_catch_up());
-        let (mut heights, mut lookup_key) = Default::default();
+        let mut heights = HeightSet::default();
         let (index, request) = self.kinds.into_iter().enumerate().find_map(|(index, kind)| {
             let request = match kind {
                 RequestKind::Live | RequestKind::History => {
                     heights = self.select_heights(kind, live_segments, has_budget, state)?;
                     let item_limit =
                         if kind == RequestKind::Live { ITEM_LIMIT_MIN } else { self.item_limit };
-                    segments::build_request(
-                        &mut heights,
-                        (&self.identity, self.has_segments),
-                        item_limit,
-                        state,
-                    )?
+                    segments::build_request(&mut heights, &self.identity, item_limit, state)?
                 }
-                RequestKind::Block if self.open_requests.iter().all(|it| it.kind != kind) => {
-                    segments::build_block_request(&self.identity, state)?
-                }
-                RequestKind::Block => return None,
                 _ if !may_repair => return None,
                 RequestKind::Repair if !self.pending_heights.is_empty() => return None,
                 RequestKind::Query | RequestKind::Repair => {
@@ -180,10 +163,6 @@ impl Session {
                     )?;
                     state.table.build_request(state.chain, None, blocks, self.item_limit)
                 }
-                RequestKind::Lookup => {
-                    lookup_key = self.repair.pop_lookup(now);
-                    SyncRequest::new(lookup_key?.height, lookup_key?.get_block())
-                }
             };
             Some((index, request))
         })?;
@@ -194,14 +173,7 @@ impl Session {
             self.live_producers.truncate(LIVE_PRODUCERS_MAX);
         }
         let entry_count = state.table.count_entries();
-        self.open_requests.push_back(OpenRequest {
-            kind,
-            request,
-            heights,
-            lookup_key,
-            sent_at,
-            entry_count,
-        });
+        self.open_requests.push_back(OpenRequest { kind, request, heights, sent_at, entry_count });
         state.catch_up.tallies.edit_timeouts(self.identity, |peer| {
             peer.requested_at.get_or_insert(sent_at);
             peer.silent_since.get_or_insert(sent_at);
@@ -226,7 +198,7 @@ impl Session {
             });
         } else {
             // A producer's commitments in its future turns do not delay the past ones.
-            let header_height = state.chain.get_header_height().filter(|_| self.has_segments);
+            let header_height = state.chain.get_header_height();
             ranges = Heights::ALL.split_at(header_height.unwrap_or(0)).collect();
         }
         let peer = &state.catch_up.tallies.get_peers()[&self.identity];
@@ -260,12 +232,6 @@ impl Session {
         state.catch_up.tallies.edit_timeouts(self.identity, |peer| {
             (peer.requested_at, peer.silent_since) = (next_sent_at, next_sent_at)
         });
-        let checked_turn =
-            open.request.get_turns().first().filter(|_| open.kind == RequestKind::Block);
-        let checked_key =
-            checked_turn.map(|it| CommitmentKey::new(open.request.last_block, it.producer));
-        let clock = state.catch_up.tallies.timer.clock;
-        state.catch_up.block_checks.record_reply(clock, &self.identity, checked_key);
         if matches!(open.kind, RequestKind::History | RequestKind::Repair) {
             self.item_limit =
                 truncation.map_or(SYNC_DIGESTS_MAX.min(4 * self.item_limit), |_| ITEM_LIMIT_MIN);
@@ -278,13 +244,7 @@ impl Session {
             let get_hop_limit =
                 |state: &SyncState| state.catch_up.tallies.get_peers()[&self.identity].hop_limit;
             let previous_hop_limit = get_hop_limit(state);
-            let heard = segments::record_reply(
-                open,
-                reply,
-                truncation,
-                (self.identity, self.has_segments),
-                state,
-            );
+            let heard = segments::record_reply(open, reply, truncation, self.identity, state);
             self.pending_heights = self.pending_heights.difference(&heard);
             // The end of a recovery's wait takes one poll for each hop.
             if state.catch_up.recovery.is_active && get_hop_limit(state) < previous_hop_limit {

@@ -95,8 +95,6 @@ pub(super) struct Peer {
     pub silent_since: Option<Timestamp>,
     /// Its replies restart no timeout: it has truncated a page that was not full, or has dialed too late.
     pub is_stalling: bool,
-    /// The time that such pages have taken, if it lacks the extension `segment`.
-    pub short_page_wait_us: u64,
     /// The block with which to continue at each height that a page has covered in part.
     pub next_blocks: BTreeMap<u64, BlockId>,
     /// The result of [`Self::compute_waits`] with which it is counted.

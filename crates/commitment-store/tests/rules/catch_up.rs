@@ -146,20 +146,13 @@ fn empty_reply_does_not_end_catch_up_while_an_honest_one_makes_progress() {
 
 #[test]
 fn endless_pages_of_a_faulty_peer_do_not_prolong_catch_up() {
-    for lacks_segments in [false, true] {
-        let mut network = Network::configure_line(3).start();
-        network.hosts[2].lacks_segments = lacks_segments;
-        let next_height = std::cell::Cell::new(900_000);
-        network.hosts[2].reply_filter = Some(Box::new(move |reply| {
-            reply.next_block =
-                Some(BlockId::build_last(next_height.replace(next_height.get() - 1)));
-        }));
-        let elapsed_ms = network.restart_node(1);
-        assert!(
-            elapsed_ms <= 1100,
-            "elapsed_ms is {elapsed_ms}, lacks_segments is {lacks_segments}"
-        );
-    }
+    let mut network = Network::configure_line(3).start();
+    let next_height = std::cell::Cell::new(900_000);
+    network.hosts[2].reply_filter = Some(Box::new(move |reply| {
+        reply.next_block = Some(BlockId::build_last(next_height.replace(next_height.get() - 1)));
+    }));
+    let elapsed_ms = network.restart_node(1);
+    assert!(elapsed_ms <= 1100, "elapsed_ms is {elapsed_ms}");
 }
 
 /// Node 3 loses its disk and catches up from three honest peers, although it cannot admit `block`.

@@ -553,24 +553,17 @@ fn holder_with_a_long_history_of_proofs_is_awaited() {
 /// Node 2 answers each request after 0.9 s with the same 64 known commitments, and never ends its pass.
 #[test]
 fn replayed_commitments_extend_the_wait_only_within_their_page() {
-    for lacks_segments in [false, true] {
-        let mut network = start_filled_line(3, 2000);
-        network.hosts[2].lacks_segments = lacks_segments;
-        let (next_height, replayed) =
-            (Cell::new(1999), Vec::from_iter((1..=64).map(|height| *sign_block(height))));
-        network.hosts[2].reply_filter = Some(Box::new(move |reply| {
-            reply.next_block =
-                Some(BlockId::build_last(next_height.replace(next_height.get() - 1)));
-            reply.announcements = replayed.clone();
-        }));
-        network.hosts[2].delay_ms = 450;
-        let elapsed_ms = network.restart_node(1);
-        // The harness delivers frames in order, so the first quorum waits 450 ms for the request of node 2.
-        assert!(
-            elapsed_ms <= 450 + 10_100,
-            "elapsed_ms is {elapsed_ms}, lacks_segments is {lacks_segments}"
-        );
-    }
+    let mut network = start_filled_line(3, 2000);
+    let (next_height, replayed) =
+        (Cell::new(1999), Vec::from_iter((1..=64).map(|height| *sign_block(height))));
+    network.hosts[2].reply_filter = Some(Box::new(move |reply| {
+        reply.next_block = Some(BlockId::build_last(next_height.replace(next_height.get() - 1)));
+        reply.announcements = replayed.clone();
+    }));
+    network.hosts[2].delay_ms = 450;
+    let elapsed_ms = network.restart_node(1);
+    // The harness delivers frames in order, so the first quorum waits 450 ms for the request of node 2.
+    assert!(elapsed_ms <= 450 + 10_100, "elapsed_ms is {elapsed_ms}");
 }
 
 /// Returns the time until readiness beside a peer that replays `block_count` blocks in pages of `page_len`.

@@ -83,20 +83,10 @@ fn header_of_a_skipped_sibling_recovers_it() {
     assert!(network.is_accepted(0, &block));
 }
 
+/// The other peers have a conflict for each live block.
 #[test]
 fn sentry_with_many_siblings_at_each_live_height_is_awaited_there() {
-    assert_sentry_is_awaited_at_live_heights(false);
-}
-
-#[test]
-fn sentry_without_segments_and_with_many_siblings_at_each_live_height_is_awaited_there() {
-    assert_sentry_is_awaited_at_live_heights(true);
-}
-
-/// The other peers have a conflict for each live block.
-fn assert_sentry_is_awaited_at_live_heights(lacks_segments: bool) {
     let mut network = start_beside_filled_sentry(20, 300, 150);
-    network.hosts[SENTRY].lacks_segments = lacks_segments;
     let heights = FIRST_FILLED_HEIGHT..FIRST_FILLED_HEIGHT + 20;
     [SENTRY, 5].into_iter().for_each(|node| network.start_node(node));
     network.advance_time(3000);

@@ -115,10 +115,6 @@ pub struct Host {
     pub outputs: Vec<Output>,
     /// Alters the replies of a faulty node.
     pub reply_filter: Option<ReplyFilter>,
-    /// It ignores the `catch_up` field of requests, like a release that lacks it.
-    pub is_previous_release: bool,
-    /// It has that field, but not the extension `segment`.
-    pub lacks_segments: bool,
     pub is_paused: bool,
     pub is_disk_full: bool,
     /// The one-way delay of a link is the higher value of its two ends.
@@ -129,12 +125,6 @@ pub struct Host {
     pub request_count: usize,
     peers: SlotMap<PeerKey, usize>,
     inbox: VecDeque<(Timestamp, PeerKey, Frame)>,
-}
-
-impl Host {
-    fn has_segments(&self) -> bool {
-        !self.is_previous_release && !self.lacks_segments
-    }
 }
 
 pub struct Network {
@@ -157,8 +147,6 @@ impl Network {
             store: None,
             outputs: Vec::new(),
             reply_filter: None,
-            is_previous_release: false,
-            lacks_segments: false,
             is_paused: false,
             is_disk_full: false,
             delay_ms: DELAY_MS,
@@ -213,9 +201,6 @@ impl Network {
             ends.map(|(node, peer)| (node, peer, self.hosts[node].peers.insert(peer)))
         {
             self.call_store(node, |store, now| store.add_peer(now, key, get_identity(peer)));
-            if [node, peer].iter().all(|it| self.hosts[*it].has_segments()) {
-                self.call_store(node, |store, now| store.enable_segments(now, key));
-            }
         }
     }
 
@@ -225,14 +210,6 @@ impl Network {
             peers.keys().for_each(|key| {
                 store.as_mut().unwrap().enable_lookups(key, LookupService::Forward)
             });
-        }
-    }
-
-    /// Enables lookups on one connection.
-    pub fn enable_link_lookups(&mut self, first: usize, second: usize) {
-        for (node, peer) in [(first, second), (second, first)] {
-            let key = self.find_key(node, peer).unwrap();
-            self.call_store(node, |store, _| store.enable_lookups(key, LookupService::Forward));
         }
     }
 
@@ -365,16 +342,13 @@ impl Network {
         key: PeerKey,
         frame: &Frame,
     ) -> Result<FrameClass, Box<Offense>> {
-        let is_previous_release = self.hosts[node].is_previous_release;
         self.call_store(node, |store, now| match frame {
             Frame::Announce(announcement) => store.handle_announcement(now, key, announcement),
             Frame::Store(StoreMessage::Equivocation(proof)) => {
                 store.handle_equivocation(now, key, proof)
             }
             Frame::Store(StoreMessage::SyncRequest(request)) => {
-                let mut request = request.clone();
-                request.catch_up.take_if(|_| is_previous_release);
-                store.handle_sync_request(now, key, &request)
+                store.handle_sync_request(now, key, request)
             }
             Frame::Store(StoreMessage::LookupRequest(request)) => {
                 Ok(store.handle_lookup_request(now, key, LookupService::Forward, request))

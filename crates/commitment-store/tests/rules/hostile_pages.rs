@@ -34,13 +34,7 @@ struct Attack {
 impl Attack {
     /// Starts `NODE` with a new disk, beside three ready peers and `HOSTILE`.
     fn start(evasion: Evasion) -> Self {
-        Self::start_with_extensions(evasion, false)
-    }
-
-    /// A hostile peer chooses the extensions that it announces.
-    fn start_with_extensions(evasion: Evasion, lacks_segments: bool) -> Self {
         let mut network = Network::configure_full_mesh(5).start();
-        network.hosts[HOSTILE].lacks_segments = lacks_segments;
         network.wipe_node(NODE);
         let update = build_update(2, FIRST_HOSTILE_HEIGHT, LAST_HOSTILE_HEIGHT, OTHER_PRODUCER);
         [0, 2, 3].into_iter().for_each(|node| _ = network.update_schedule(node, &update));
@@ -135,24 +129,6 @@ fn pages_of_a_hostile_producer_delay_no_live_block() {
 }
 
 #[test]
-fn pages_of_a_hostile_producer_without_segments_delay_only_the_first_live_blocks() {
-    for evasion in [Evasion::EndlessPages, Evasion::OneHeightPerPage, Evasion::FullPages] {
-        for has_headers in [true, false] {
-            let mut attack = Attack::start_with_extensions(evasion, true);
-            for height in 100..120 {
-                attack.publish_with_decoy(height, has_headers, FIRST_HOSTILE_HEIGHT);
-                (0..5).for_each(|_| attack.send_pages());
-                assert!(
-                    height < 107 || attack.network.is_accepted(NODE, &sign_block(height)),
-                    "height {height} waits: evasion is {evasion:?}, has_headers is {has_headers}"
-                );
-            }
-            assert!((100..120).all(|height| attack.network.is_accepted(NODE, &sign_block(height))));
-        }
-    }
-}
-
-#[test]
 fn pages_of_a_hostile_producer_do_not_delay_readiness() {
     let mut attack = Attack::start(Evasion::EndlessPages);
     (0..2000 / STEP_MS).for_each(|_| attack.send_pages());
@@ -215,9 +191,8 @@ fn page_is_full_only_with_valid_and_distinct_signatures_of_the_requested_produce
 }
 
 /// Restarts `NODE`, to which `HOSTILE` then sends page after page of a signer that no schedule has.
-fn restart_beside_excluded_pages(lacks_segments: bool) -> Network {
+fn restart_beside_excluded_pages() -> Network {
     let mut network = Network::configure_full_mesh(5).start();
-    network.hosts[HOSTILE].lacks_segments = lacks_segments;
     let (next_height, excluded) = (Cell::new(999_999), *sign_edited(OTHER_PRODUCER, 1, |_| {}));
     network.hosts[HOSTILE].reply_filter = Some(Box::new(move |reply| {
         reply.next_block = Some(BlockId::build_last(next_height.replace(next_height.get() - 1)));
@@ -229,17 +204,15 @@ fn restart_beside_excluded_pages(lacks_segments: bool) -> Network {
 }
 
 #[test]
-fn pages_of_an_excluded_signer_delay_readiness_by_at_most_the_paging_timeout() {
-    for (lacks_segments, expected_ms) in [(true, 9000..=10_100), (false, 900..=1100)] {
-        let elapsed_ms = restart_beside_excluded_pages(lacks_segments).wait_until_ready(NODE);
-        assert!(expected_ms.contains(&elapsed_ms), "elapsed_ms is {elapsed_ms}");
-    }
+fn pages_of_an_excluded_signer_delay_readiness_by_one_timeout() {
+    let elapsed_ms = restart_beside_excluded_pages().wait_until_ready(NODE);
+    assert!((900..=1100).contains(&elapsed_ms), "elapsed_ms is {elapsed_ms}");
 }
 
 #[test]
 fn pages_of_an_excluded_signer_extend_no_wait_for_a_live_height() {
-    let (mut network, block) = (restart_beside_excluded_pages(true), sign_block(100));
-    network.advance_time(2000);
+    let (mut network, block) = (restart_beside_excluded_pages(), sign_block(100));
+    network.advance_time(500);
     assert!(!network.get_store(NODE).is_caught_up(100), "the attack has ended");
     // Its pages never complete a height, also those for the live heights.
     let (page_count, excluded) = (Cell::new(0_u16), *sign_edited(OTHER_PRODUCER, 1, |_| {}));
@@ -253,7 +226,7 @@ fn pages_of_an_excluded_signer_extend_no_wait_for_a_live_height() {
     }));
     network.publish_block(block);
     let elapsed_ms = network.wait_until(|network| network.is_accepted(NODE, &block));
-    assert!(elapsed_ms <= 1200, "elapsed_ms is {elapsed_ms}");
+    assert!(elapsed_ms <= 700, "elapsed_ms is {elapsed_ms}");
 }
 
 /// Returns the number of 20 live blocks that `NODE` accepts without headers, after `signer_count`
@@ -348,10 +321,8 @@ fn request_named_turn(
     (stored_heights, sibling_count): (RangeInclusive<u64>, u8),
     requested_heights: RangeInclusive<u64>,
     last_turn_height: u64,
-    lacks_segments: bool,
 ) -> SyncReply {
     let mut network = Network::configure_line(2);
-    network.hosts[1].lacks_segments = lacks_segments;
     let blocks = stored_heights
         .flat_map(|height| (0..sibling_count).map(move |index| *sign_sibling(height, index)));
     let commitments = Vec::from_iter(blocks.map(|it| ((&it.commitment).into(), it)));
@@ -373,27 +344,25 @@ fn request_named_turn(
 /// The report makes the requester ask again after a failover.
 #[test]
 fn reply_omits_and_reports_a_signer_that_a_named_turn_excludes() {
-    for (last_height, expected_count) in [(10, 90), (63, 37)] {
-        let reply = request_named_turn((1..=100, 1), 1..=110, last_height, true);
-        assert_eq!(reply.announcements.len(), expected_count);
+    for last_height in [10, 63] {
+        let reply = request_named_turn((1..=100, 1), 1..=last_height, last_height);
+        assert_eq!(reply.announcements, []);
         assert_eq!(reply.catch_up.unwrap().unlisted_heights, [1..=last_height]);
     }
 }
 
 #[test]
 fn reply_for_segments_omits_and_reports_the_turns_that_are_not_named() {
-    let reply = request_named_turn((1..=100, 1), 1..=100, 10, false);
+    let reply = request_named_turn((1..=100, 1), 1..=100, 10);
     assert_eq!((reply.announcements.len(), reply.next_block), (0, None));
     assert_eq!(reply.catch_up.unwrap().unlisted_heights, [1..=100]);
 }
 
 #[test]
 fn any_number_of_excluded_siblings_is_reported_by_one_page() {
-    for lacks_segments in [true, false] {
-        let reply = request_named_turn((63..=191, 129), 63..=200, 200, lacks_segments);
-        assert_eq!((reply.announcements.len(), reply.next_block), (0, None));
-        assert_eq!(reply.catch_up.unwrap().unlisted_heights, [63..=191]);
-    }
+    let reply = request_named_turn((63..=191, 129), 63..=200, 200);
+    assert_eq!((reply.announcements.len(), reply.next_block), (0, None));
+    assert_eq!(reply.catch_up.unwrap().unlisted_heights, [63..=191]);
 }
 
 #[test]

@@ -53,14 +53,14 @@ fn lookups_of_real_blocks_do_not_displace_others() {
     assert_recalls_during_flood(sign_block);
 }
 
-/// Node 3 has no commitments, and must ask the slow node 1, which lacks the extension, before each recall.
+/// Node 3 has no commitments, and must ask the slow node 1 before each recall.
 fn assert_recall_beside_slow_peer(flood_sender: usize) {
     let mut network = Network::configure(6, &[(0, 3), (1, 3), (3, FLOODER), (3, READER)]);
     let block = sign_block(500);
     network.hosts[0].disk.commitments.insert((&block.commitment).into(), *block);
     network.hosts[3].disk.finalized_height = Some(1000);
     let mut network = network.start();
-    [0, FLOODER, READER].into_iter().for_each(|peer| network.enable_link_lookups(3, peer));
+    network.enable_lookups();
     network.hosts[1].delay_ms = 200;
     for index in 0..200 {
         send_lookup(&mut network, flood_sender, sign_sibling(index % 50 + 1, 0));
@@ -84,7 +84,7 @@ fn invented_blocks_that_a_requester_forwards_do_not_delay_its_own_lookup() {
 }
 
 /// `FLOODER` sends `READER` 25 lookups a second, which that forwards to node 3. Node 0 has the
-/// commitments, and the slow node 1, which lacks the extension, must be asked before each recall.
+/// commitments, and the slow node 1 must be asked before each recall.
 /// `read_link` has the sender and the target of the read's lookup.
 fn assert_recall_beside_forwarded_flood(read_link: (usize, usize)) {
     let links = [(1, 3), (0, 3), (3, READER), (READER, FLOODER), (READER, 2)];
@@ -95,7 +95,7 @@ fn assert_recall_beside_forwarded_flood(read_link: (usize, usize)) {
     network.hosts[0].disk.commitments.extend(real_blocks);
     network.hosts[2..].iter_mut().for_each(|host| host.disk.finalized_height = Some(1000));
     let mut network = network.start();
-    links[1..].iter().for_each(|&(node, peer)| network.enable_link_lookups(node, peer));
+    network.enable_lookups();
     network.hosts[1].delay_ms = 200;
     for index in 0..200 {
         // The flood has queued the reader's block too.
@@ -115,9 +115,7 @@ fn forwarded_flood_of_real_blocks_does_not_delay_the_forwarder() {
     assert_recall_beside_forwarded_flood((READER, 3));
 }
 
-/// An expected failure: node 3 cannot tell whose lookups its peer forwards.
 #[test]
-#[should_panic(expected = "the reader's lookup waits after 3 s")]
 fn forwarded_flood_of_real_blocks_does_not_delay_a_reader_behind_the_forwarder() {
     assert_recall_beside_forwarded_flood((2, READER));
 }

@@ -1,11 +1,11 @@
 //! The store's rules, on stores that exchange messages in virtual time.
 
-mod block_checks;
 mod catch_up;
 mod catch_up_delays;
 mod choices;
 mod damaged_choices;
 mod dropped_siblings;
+mod excluded_history;
 mod fault_bound;
 mod fences;
 mod harness;

@@ -23,8 +23,6 @@ struct Scenario {
     /// The lost choice is in the highest of the turns instead.
     is_choice_highest: bool,
     header_height: Option<u64>,
-    is_previous_release: bool,
-    lacks_segments: bool,
 }
 
 const DEFAULT_SCENARIO: Scenario = Scenario {
@@ -35,8 +33,6 @@ const DEFAULT_SCENARIO: Scenario = Scenario {
     history_count: 0,
     is_choice_highest: false,
     header_height: None,
-    is_previous_release: false,
-    lacks_segments: false,
 };
 
 fn add_turn(network: &mut Network, node: usize, update: ScheduleUpdate) {
@@ -76,8 +72,6 @@ fn assert_lost_choice_is_recovered(scenario: Scenario) {
     let history = (0..scenario.history_count).map(|index| *sign_block(100_000 + index));
     network.hosts[1].disk.commitments.extend(blocks.chain(history).map(build_entry));
     network.hosts[1].delay_ms = 150;
-    network.hosts[1].is_previous_release = scenario.is_previous_release;
-    network.hosts[1].lacks_segments = scenario.lacks_segments;
     (0..2).for_each(|node| network.start_node(node));
     network.inject_announcement(0, 1, choice);
     network.wipe_node(0);
@@ -119,16 +113,6 @@ fn peer_with_another_producer_in_300_turns_is_awaited() {
     }
 }
 
-#[test]
-fn peer_without_segments_and_with_another_producer_in_1200_turns_is_awaited() {
-    assert_lost_choice_is_recovered(Scenario {
-        turn_count: 1200,
-        turn_height_count: 10,
-        lacks_segments: true,
-        ..DEFAULT_SCENARIO
-    });
-}
-
 /// The report of the choice arrives after 9 s, when polls are 1 s apart.
 #[test]
 fn choice_in_an_unnamed_turn_is_requested_at_once_after_a_long_history() {
@@ -168,21 +152,19 @@ fn peer_that_a_former_producer_has_filled_is_awaited() {
 }
 
 #[test]
-fn peer_of_the_previous_release_with_3000_blocks_of_another_producer_is_awaited() {
+fn peer_with_3000_blocks_of_another_producer_is_awaited() {
     assert_lost_choice_is_recovered(Scenario {
         turn_count: 1,
         turn_height_count: 3000,
-        is_previous_release: true,
         ..DEFAULT_SCENARIO
     });
 }
 
 #[test]
-fn peer_of_the_previous_release_with_5000_blocks_of_another_producer_is_awaited() {
+fn peer_with_5000_blocks_of_another_producer_is_awaited() {
     assert_lost_choice_is_recovered(Scenario {
         turn_count: 1,
         turn_height_count: 5000,
-        is_previous_release: true,
         ..DEFAULT_SCENARIO
     });
 }
@@ -234,13 +216,10 @@ fn forged_announcements_in_200_gaps_do_not_delay_a_restart() {
     assert_restart_after_forged_announcements(200, 9);
 }
 
-/// An expected failure: that release merges the gaps into 16 ranges, which include the turns between them.
 #[test]
-#[should_panic(expected = "some turns are unconfirmed")]
-fn forged_announcements_in_30_gaps_delay_no_turn_beside_an_earlier_release() {
+fn forged_announcements_in_30_gaps_delay_no_turn() {
     let mut network = start_after_forged_announcements(30, 9);
     network.crash_node(0);
-    network.hosts[1].lacks_segments = true;
     network.start_node(0);
     let elapsed_ms = network.wait_until(|it| (0..30).all(|turn| can_publish(it, 0, 10 * turn + 1)));
     assert!(elapsed_ms <= 1500, "some turns are unconfirmed for {elapsed_ms} ms");

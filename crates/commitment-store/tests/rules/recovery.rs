@@ -95,7 +95,7 @@ fn node_behind_a_wiped_peer_accepts_but_does_not_sign_at_the_final_heights_of_th
 }
 
 /// Node 1 has lost its store, and `HEIGHT` is final. Node 0 offers the other side than node 2 chose.
-fn assert_no_recall(has_honest_peer_lookups: bool, has_lost_data: bool) {
+fn assert_no_recall(is_pruned: bool, has_lost_data: bool) {
     let (block, conflict) = (sign_block(HEIGHT), sign_conflict(HEIGHT));
     let key = CommitmentKey::from(&block.commitment);
     let mut network = Network::configure_line(3);
@@ -104,16 +104,13 @@ fn assert_no_recall(has_honest_peer_lookups: bool, has_lost_data: bool) {
     network.hosts[1].disk.has_lost_data = has_lost_data;
     network.hosts[2].disk.commitments.insert(key, *block);
     let mut network = network.start();
-    if has_honest_peer_lookups {
+    if is_pruned {
         network.call_store(2, |store, now| store.set_finalized_height(now, 2000));
         assert_eq!(network.get_store(2).count_commitments(), 0);
     }
     let request = build_lookup_request(key.into(), 1);
     for _ in 0..2 {
-        network.enable_link_lookups(0, 1);
-        if has_honest_peer_lookups {
-            network.enable_link_lookups(1, 2);
-        }
+        network.enable_lookups();
         let frame = Frame::Store(StoreMessage::LookupRequest(Box::new(request)));
         network.inject_frame(0, 1, frame).unwrap();
         network.advance_time(2000);
@@ -128,35 +125,35 @@ fn wiped_node_recalls_no_commitment_against_the_tombstone_of_a_peer() {
 }
 
 #[test]
-fn wiped_node_recalls_no_commitment_without_asking_a_peer_of_the_previous_release() {
+fn wiped_node_recalls_no_commitment_against_the_choice_of_a_peer() {
     [true, false].into_iter().for_each(|has_lost_data| assert_no_recall(false, has_lost_data));
 }
 
 #[test]
-fn wiped_node_recalls_an_undisputed_commitment_beside_a_peer_of_the_previous_release() {
-    assert_recall_beside_peer_without_lookups(false);
+fn wiped_node_recalls_an_undisputed_commitment() {
+    assert_recall_beside_peer(false);
 }
 
 #[test]
-fn silent_peer_without_lookups_does_not_block_a_recall() {
-    assert_recall_beside_peer_without_lookups(true);
+fn silent_peer_does_not_block_a_recall() {
+    assert_recall_beside_peer(true);
 }
 
-fn assert_recall_beside_peer_without_lookups(is_paused: bool) {
+fn assert_recall_beside_peer(is_paused: bool) {
     let (mut network, commitment) = (Network::configure_line(3), sign_block(HEIGHT).commitment);
     network.fill_disks(HEIGHT..=HEIGHT);
     let (schedule, finalized_height) = (build_schedule(100), Some(HEIGHT));
     network.restore_node(1, Restored { schedule, finalized_height, ..Restored::default() });
     let mut network = network.start();
     network.hosts[2].is_paused = is_paused;
-    network.enable_link_lookups(0, 1);
+    network.enable_lookups();
     let header = CommitmentKey::from(&commitment).into();
     let request = build_lookup_request(header, 1);
     let frame = Frame::Store(StoreMessage::LookupRequest(Box::new(request)));
     network.inject_frame(0, 1, frame).unwrap();
     network.advance_time(2000);
     let is_recalled = network.get_store(1).contains_id(&commitment.compute_id());
-    assert!(is_recalled, "a peer without lookups blocks the recall");
+    assert!(is_recalled, "node 2 blocks the recall");
 }
 
 /// Node 2 has lost its store and is far behind. Its peers have removed different sides, which the

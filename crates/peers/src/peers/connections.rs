@@ -130,7 +130,8 @@ impl Peers {
         }
     }
 
-    pub(super) fn close_connection(&mut self, peer: PeerKey, reason: CloseReason) {
+    /// Closes the connection of `peer` without a penalty, if it is open.
+    pub fn close_connection(&mut self, peer: PeerKey, reason: CloseReason) {
         self.end_connection(peer, Some(reason));
     }
 

@@ -20,14 +20,11 @@ fn get_progress<R>(message: &Message<R>) -> Option<&Progress> {
 }
 
 impl<S: ChunkScheme> Node<S> {
-    fn receive_hello(&mut self, now: Timestamp, peer: PeerKey, hello: &Hello) {
+    fn receive_hello(&mut self, peer: PeerKey, hello: &Hello) {
         let extensions = self.topology.receive_hello(peer, hello, self.config.extensions);
         self.transfers.set_extensions(peer, extensions);
         if extensions.contains(Extensions::LOOKUP) {
             self.store.enable_lookups(peer, self.get_lookup_service(peer));
-        }
-        if extensions.contains(Extensions::SEGMENT) {
-            self.store.enable_segments(now, peer);
         }
         if extensions.contains(Extensions::ROSTER)
             && self.peers.get_role(peer) != PeerRole::Upstream
@@ -57,8 +54,12 @@ impl<S: ChunkScheme> Node<S> {
             self.timelines.record_offer(now, progress, || self.peers.get_identity(peer));
         }
         let outcome = match message {
+            Message::Hello(hello) if !hello.extensions.contains(Extensions::SEGMENT) => {
+                self.charge_frame(now, peer, len, Ok(FrameClass::Control));
+                return self.peers.close_connection(peer, CloseReason::UnsupportedRelease);
+            }
             Message::Hello(hello) => {
-                self.receive_hello(now, peer, &hello);
+                self.receive_hello(peer, &hello);
                 self.request_chain_update(peer);
                 Ok(FrameClass::Control)
             }

@@ -22,6 +22,21 @@ fn simultaneous_dials_leave_one_stable_connection() {
 }
 
 #[test]
+fn peer_without_segments_is_refused_without_a_penalty_until_it_is_upgraded() {
+    let mut network = Network::start_line(3);
+    (0..3).for_each(|node| network.crash_node(node));
+    network.hosts[2].config.extensions =
+        wire::Extensions(wire::Extensions::SUPPORTED.0 & !wire::Extensions::SEGMENT.0);
+    (1..3).for_each(|node| network.start_node(node));
+    network.advance_time(10_000);
+    assert!(network.hosts[1].closes.contains(&(2, CloseReason::UnsupportedRelease)));
+    network.crash_node(2);
+    network.hosts[2].config.extensions = wire::Extensions::SUPPORTED;
+    [0, 2].into_iter().for_each(|node| network.start_node(node));
+    assert_one_stable_connection(&mut network, 1, 2);
+}
+
+#[test]
 fn connection_to_itself_is_closed_with_its_reason() {
     let mut network = Network::start_line(2);
     network.open_connection(0, 0);

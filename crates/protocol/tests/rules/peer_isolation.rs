@@ -80,7 +80,8 @@ fn withdraw_loop_does_not_delay_a_producer_with_a_roster() {
 fn withdraw_loop_does_not_delay_a_producer_in_a_mesh() {
     let links: Vec<_> = (0..5).flat_map(|node| (0..node).map(move |peer| (peer, node))).collect();
     let mut network = Network::configure_mesh(5, &links);
-    network.hosts[4].config.extensions = wire::Extensions::PUSH;
+    network.hosts[4].config.extensions =
+        wire::Extensions(wire::Extensions::PUSH.0 | wire::Extensions::SEGMENT.0);
     assert_on_time_beside_withdraw_loop(network);
 }
 

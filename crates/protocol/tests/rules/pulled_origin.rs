@@ -8,7 +8,7 @@ use crate::harness::*;
 fn every_chunk_leaves_an_origin_without_pushes_within_its_first_two_copies() {
     let mut network = Network::configure_managed(16);
     let config = &mut network.hosts[PRODUCER].config;
-    (config.extensions, config.uplink_mbit) = (wire::Extensions::default(), Some(100));
+    (config.extensions, config.uplink_mbit) = (wire::Extensions::SEGMENT, Some(100));
     let mut network = network.start();
     for height in 1..=3 {
         let block = Block::new(PRODUCER, height, 8 * MIB);

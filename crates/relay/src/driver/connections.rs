@@ -296,6 +296,7 @@ impl Driver {
             CloseReason::NotAdmitted
             | CloseReason::OwnIdentity
             | CloseReason::Duplicate
+            | CloseReason::UnsupportedRelease
             | CloseReason::Banned => {
                 warn_about_peer(format_args!("closed the connection with {peer}: {reason}"));
             }
