@@ -1,60 +1,81 @@
-//! The bodies of an archive, and imported ones. Either may be the only copy in the network.
+//! What an archive keeps beside its bodies: a marker, and a reserve for the commitment store.
 //!
-//! A marker file keeps a directory an archive, so that neither a later roster nor a lost commitment
-//! store makes the default cap evict it.
+//! The marker keeps a directory an archive, whatever a later roster or a lost store says. An archive
+//! evicts nothing, so the reserve holds the space for the copy of the store that a start or a failed
+//! commit writes. It has a name, so that no other program takes its bytes while the relay is stopped.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
-use std::sync::atomic::Ordering;
+use std::path::{Path, PathBuf};
 
-use witness_commitment::{Commitment, VerifiedChunk};
-use witness_os::files::sync_parent_directory;
+use witness_os::files::{get_parent_directory, sync_parent_directory};
 
-use crate::{BodyCache, BodyQueue};
+use crate::eviction::CacheError;
+use crate::reserve::Reserve;
+use crate::{BodyCache, Role};
 
-pub(crate) const ARCHIVE_MARKER_NAME: &str = "archive";
+const ARCHIVE_MARKER_NAME: &str = "archive";
 
 /// Returns true if `directory` has the bodies of an archive.
-pub fn is_archive_directory(directory: &std::path::Path) -> bool {
+pub fn is_archive_directory(directory: &Path) -> bool {
     directory.join(ARCHIVE_MARKER_NAME).exists()
+}
+
+/// Returns the file that holds space for a copy of the store at `store_path`.
+pub fn get_store_reserve_path(store_path: &Path) -> PathBuf {
+    store_path.with_added_extension("reserve")
 }
 
 impl BodyCache {
     pub fn is_archive(&self) -> bool {
-        self.is_archive.load(Ordering::Relaxed)
+        self.index.lock().get_role() == Role::Archive
     }
 
-    /// From now on each write is durable, and only an own body or a record evicts others.
-    pub(crate) fn enable_archive(&self) -> io::Result<()> {
-        if !self.is_archive() {
+    /// Does no I/O. [`Self::write_archive_marker`] makes [`Role::Archive`] durable.
+    pub fn set_role(&self, role: Role) {
+        self.index.lock().set_role(role);
+    }
+
+    /// Creates the marker of an archive, also if it was removed since the start.
+    pub(crate) fn write_archive_marker(&self) -> io::Result<()> {
+        if self.is_archive() && !is_archive_directory(&self.directory) {
             let path = self.directory.join(ARCHIVE_MARKER_NAME);
             File::create(&path)?;
             sync_parent_directory(&path)?;
-            self.is_archive.store(true, Ordering::Relaxed);
         }
         Ok(())
     }
+
+    /// Grows an archive's reserve to 1.25 times the size of the store, or else leaves it unchanged.
+    pub(crate) fn grow_store_reserve(&self) -> io::Result<()> {
+        let Some(store_path) = self.store_path.as_ref().filter(|_| self.is_archive()) else {
+            return Ok(());
+        };
+        let store_len = fs::metadata(store_path).map_or(0, |metadata| metadata.len());
+        let (directory, target_len) = (get_parent_directory(store_path), store_len + store_len / 4);
+        let _guard = self.store_reserve_lock.lock();
+        let mut reserve = Reserve::open_named(&get_store_reserve_path(store_path))?;
+        let previous_len = reserve.get_len();
+        let missing_bytes = target_len.saturating_sub(previous_len);
+        if missing_bytes == 0 {
+            return Ok(());
+        }
+        let space = (self.measure_space)(directory);
+        if space.is_some_and(|it| it.available_bytes < missing_bytes + it.headroom_bytes) {
+            return Err(io::Error::other(CacheError::FullArchive));
+        }
+        reserve.grow(directory, target_len).inspect_err(|_| _ = reserve.shrink(previous_len))
+    }
+
+    /// Gives the reserve's bytes to a store. Returns false if it has none.
+    pub(crate) fn release_store_reserve(&self) -> bool {
+        let _guard = self.store_reserve_lock.lock();
+        self.store_path.as_deref().is_some_and(release_store_reserve)
+    }
 }
 
-impl BodyQueue {
-    /// Stores a body durably on the calling thread, unless an intact copy is stored. The error is for the client.
-    pub fn import_body(
-        &self,
-        commitment: &Commitment,
-        chunks: &[VerifiedChunk],
-    ) -> Result<(), String> {
-        let id = commitment.compute_id();
-        let verify_file = || self.cache.open_body(id)?.verify_body(commitment);
-        if self.cache.has_body(id)
-            && verify_file().is_err_and(|error| !crate::is_transient_error(&error))
-        {
-            self.discard_body(id);
-        }
-        if !self.write_body(commitment, chunks) || !self.cache.has_body(id) {
-            return Err(self.get_error().unwrap_or_else(|| {
-                format!("storage.disk_cache_mib has no room for {} bytes", commitment.witness_len)
-            }));
-        }
-        self.cache.sync_body(id).map_err(|error| format!("cannot store the witness: {error}"))
-    }
+/// Empties the reserve of the store at `store_path`, also for its hard links. Returns false if it has no bytes.
+pub fn release_store_reserve(store_path: &Path) -> bool {
+    let path = get_store_reserve_path(store_path);
+    path.exists() && Reserve::open_named(&path).is_ok_and(|mut reserve| reserve.shrink(0))
 }

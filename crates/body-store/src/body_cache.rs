@@ -9,15 +9,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
-use tracing::warn;
 use witness_commitment::{Announcement, Commitment, CommitmentId, VerifiedChunk};
 use witness_os::files::{create_directory, is_out_of_space, sync_parent_directory};
 
-use crate::body_file::{BodyReader, append_announcement, write_body};
-use crate::body_index::{Entry, Index, get_disk_len};
+use crate::body_file::{BodyReader, append_announcement, get_file_len, write_body};
+use crate::body_index::{Entry, Index};
+use crate::deletion::permit_deletion;
 use crate::disk_space::{DiskSpace, measure_space};
+use crate::eviction::FutileRounds;
 use crate::own_space::DiskStatus;
 use crate::reserve::Reserve;
+use crate::{DeletionReason, Role};
 
 #[cfg(test)]
 mod tests;
@@ -54,11 +56,14 @@ pub struct CacheLimits {
 pub struct BodyCache {
     pub(crate) directory: PathBuf,
     pub(crate) configured_capacity_bytes: Option<u64>,
-    pub(crate) is_archive: AtomicBool,
     pub(crate) body_count_limit: usize,
     pub(crate) unfinalized_limit_bytes: u64,
     pub(crate) index: Arc<Mutex<Index>>,
-    measure_space: Box<MeasureSpace>,
+    pub(crate) measure_space: Box<MeasureSpace>,
+    pub(crate) futile_rounds: Mutex<FutileRounds>,
+    /// The commitment store, for whose copy an archive reserves space.
+    pub store_path: Option<PathBuf>,
+    pub(crate) store_reserve_lock: Mutex<()>,
     /// Serializes reservations, so that two do not both fail where one fits.
     pub(crate) admission_lock: Mutex<()>,
     /// Shared by the writes of bodies. An own one that has found no space takes it exclusively.
@@ -73,15 +78,15 @@ pub struct BodyCache {
 }
 
 impl BodyCache {
-    /// Indexes `directory`, and removes what an interrupted write left there.
-    pub fn open(directory: &Path, limits: CacheLimits) -> io::Result<Self> {
+    /// Indexes `directory`, and removes what an interrupted write left there. An archive's marker
+    /// overrides `role`.
+    pub fn open(directory: &Path, limits: CacheLimits, role: Role) -> io::Result<Self> {
         create_directory(directory)?;
         let to_bytes = |mib| u64::from(mib) << 20;
         let cache = Self {
             directory: directory.into(),
             configured_capacity_bytes: (limits.disk_cache_mib.map(to_bytes))
                 .or(limits.retention_blocks.map(|_| u64::MAX)),
-            is_archive: crate::is_archive_directory(directory).into(),
             body_count_limit: BODY_COUNT_LIMIT_MIN
                 .max(limits.disk_cache_mib.unwrap_or(0) as usize)
                 .max(2 * limits.retention_blocks.unwrap_or(0) as usize),
@@ -91,6 +96,9 @@ impl BodyCache {
             },
             index: Arc::default(),
             measure_space: Box::new(measure_space),
+            futile_rounds: Mutex::default(),
+            store_path: None,
+            store_reserve_lock: Mutex::default(),
             admission_lock: Mutex::default(),
             write_lock: RwLock::default(),
             reserve: Mutex::default(),
@@ -98,27 +106,43 @@ impl BodyCache {
             has_write_backlog: false.into(),
             missing_own_ids: Vec::new(),
         };
+        cache.set_role(if crate::is_archive_directory(directory) { Role::Archive } else { role });
         let mut entries = Vec::new();
         for file in fs::read_dir(directory)? {
-            let path = file?.path();
-            if path.extension().is_some_and(|extension| extension == "partial") {
-                fs::remove_file(&path)?;
+            let file = file?;
+            let name = file.file_name();
+            if Path::new(&name).extension().is_some_and(|extension| extension == "partial") {
+                fs::remove_file(file.path())?;
+            } else if let Some(entry) = name.to_str().and_then(Entry::parse_file_name) {
+                let body_len = get_file_len(entry.witness_len);
+                let is_truncated =
+                    file.metadata().is_ok_and(|it| it.is_file() && it.len() < body_len);
+                entries.push((entry, is_truncated));
             }
-            entries
-                .extend(path.file_name().and_then(|name| Entry::parse_file_name(name.to_str()?)));
         }
-        entries.sort_by_key(|entry| entry.sequence);
-        for entry in entries {
-            cache.insert_entry(entry);
+        entries.sort_unstable_by_key(|(entry, is_truncated)| (!is_truncated, entry.sequence));
+        let mut index = cache.index.lock();
+        for (entry, is_truncated) in entries {
+            let duplicate = index.insert_entry(entry);
+            if is_truncated && duplicate != Some(entry) {
+                index.add_suspect(entry.id);
+            }
+            let permit_duplicate =
+                |entry| permit_deletion(index.get_role(), entry, false, DeletionReason::Duplicate);
+            duplicate
+                .and_then(permit_duplicate)
+                .into_iter()
+                .for_each(|it| it.delete_file(directory));
         }
+        drop(index);
         cache.update_reserve();
         Ok(cache)
     }
 
-    /// Removes a body, even a pinned one.
-    pub fn remove_body(&self, id: CommitmentId) {
-        let entry = self.index.lock().remove_entry(id);
-        entry.inspect(|entry| self.remove_file(entry));
+    /// Deletes the file of `id` if `reason` permits that, and then returns true.
+    pub fn delete_body(&self, id: CommitmentId, reason: DeletionReason) -> bool {
+        let permit = self.index.lock().take_entry(id, reason);
+        permit.map(|permit| permit.delete_file(&self.directory)).is_some()
     }
 
     /// Creates the directory if it was removed since the start, and then returns true.
@@ -129,8 +153,36 @@ impl BodyCache {
         }
     }
 
+    /// Returns the bodies that are served.
     pub fn list_ids(&self) -> BTreeSet<CommitmentId> {
-        self.index.lock().list_ids()
+        let index = self.index.lock();
+        let mut ids = index.list_ids();
+        index.get_suspects().iter().for_each(|id| _ = ids.remove(id));
+        ids
+    }
+
+    /// Returns the announcements at the ends of the files for which `is_needed` holds, newest first. It
+    /// omits own files that a relay would keep without their commitment. No signature is verified.
+    pub fn read_announcements(
+        &self,
+        is_needed: impl Fn(&CommitmentId) -> bool,
+    ) -> impl Iterator<Item = Announcement> {
+        let is_archive = self.is_archive();
+        let mut entries = self.index.lock().list_entries();
+        entries.retain(|entry| {
+            let is_replica = entry.is_replica() && (is_archive || !self.is_pinned(entry.id));
+            is_needed(&entry.id)
+                && (!entry.is_own || entry.source == Some(BodySource::Publish) || is_replica)
+        });
+        entries.sort_unstable_by_key(|entry| std::cmp::Reverse(entry.sequence));
+        entries.into_iter().filter_map(|entry| {
+            let announcement = self.open_body(entry.id).and_then(|it| it.read_announcement());
+            announcement.ok().filter(|it| it.commitment.compute_id() == entry.id)
+        })
+    }
+
+    pub(crate) fn get_entry(&self, id: CommitmentId) -> Option<Entry> {
+        self.index.lock().get_entry(id)
     }
 
     /// Returns the own bodies above the finalized height.
@@ -159,16 +211,15 @@ impl BodyCache {
     /// Returns whether a body from peers is worth writing: it `is_own` and has no intact own file, or it
     /// is not stored and fits the cap.
     pub(crate) fn needs_body(&self, commitment: &Commitment, is_own: bool) -> bool {
-        let (index, id) = (self.index.lock(), commitment.compute_id());
-        match index.get_entry(id).filter(|_| !index.is_suspect(id)) {
+        let id = commitment.compute_id();
+        match self.get_entry(id).filter(|_| self.has_body(id)) {
             Some(entry) => is_own && !entry.is_own,
-            None => is_own || get_disk_len(commitment.witness_len) <= self.get_capacity_bytes(),
+            None => is_own || self.fits_capacity(commitment.witness_len),
         }
     }
 
     pub(crate) fn has_body(&self, id: CommitmentId) -> bool {
-        let index = self.index.lock();
-        index.get_entry(id).is_some() && !index.is_suspect(id)
+        self.index.lock().is_served(id)
     }
 
     /// Returns whether the file is known to be that of an accepted publish.
@@ -200,18 +251,18 @@ impl BodyCache {
         sync_parent_directory(&path)
     }
 
-    /// Stores a whole body. An own body, which comes with its `announcement`, is durable on return;
-    /// any other may be lost in a crash. `handle_eviction` gets each body that is evicted for it.
+    /// Stores a whole body. An own body is durable on return; any other may be lost in a crash.
+    /// `handle_eviction` gets each body that is evicted for it.
     pub(crate) fn store_body(
         &self,
         commitment: &Commitment,
         chunks: &[VerifiedChunk],
         announcement: Option<&Announcement>,
+        is_own: bool,
         source: BodySource,
         mut handle_eviction: impl FnMut(CommitmentId),
     ) -> io::Result<()> {
         let (id, witness_len) = (commitment.compute_id(), commitment.witness_len);
-        let is_own = announcement.is_some();
         let sequence = self.index.lock().allocate_sequence();
         // The repair of a damaged file keeps its source.
         let own_source = match self.index.lock().get_previous_source(id) {
@@ -221,6 +272,9 @@ impl BodyCache {
         let entry =
             Entry { sequence, id, witness_len, is_own, source: own_source.filter(|_| is_own) };
         self.evict_for_cap(&entry, &mut handle_eviction)?;
+        if !is_own {
+            self.grow_store_reserve()?;
+        }
         let path = self.get_path(&entry);
         let partial_path = path.with_extension("partial");
         let yield_until = Instant::now() + YIELD_DURATION_MAX;
@@ -259,18 +313,18 @@ impl BodyCache {
         }
     }
 
+    /// Indexes a new file, and deletes the copy that is redundant once the other one is durable.
     fn insert_entry(&self, entry: Entry) {
-        let excess = self.index.lock().insert_entry(entry);
-        excess.inspect(|entry| self.remove_file(entry));
-    }
-
-    pub(crate) fn remove_file(&self, entry: &Entry) {
-        let path = self.get_path(entry);
-        if let Err(error) = fs::remove_file(&path)
-            && error.kind() != ErrorKind::NotFound
-        {
-            warn!(path = %path.display(), %error, "cannot remove a stored witness");
-        }
+        let mut index = self.index.lock();
+        // A concurrent import may have confirmed the other copy.
+        let is_redundant = !entry.is_own && index.is_served(entry.id);
+        let redundant = if is_redundant { Some(entry) } else { index.insert_entry(entry) };
+        let role = index.get_role();
+        drop(index);
+        (redundant.filter(|it| *it == entry || self.sync_body(entry.id).is_ok()))
+            .and_then(|it| permit_deletion(role, it, false, DeletionReason::Replaced))
+            .into_iter()
+            .for_each(|permit| permit.delete_file(&self.directory));
     }
 
     pub(crate) fn get_path(&self, entry: &Entry) -> PathBuf {

@@ -1,5 +1,5 @@
 //! One witness on disk: its bytes, then a fixed-size entry with the Merkle path of each chunk.
-//! An own witness ends with its announcement, so that it is usable without any other file.
+//! It ends with its announcement, so that it is usable without any other file.
 //!
 //! The file has no checksum of its own. Every chunk that is read back is verified against the
 //! commitment, like a chunk from a peer.
@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use witness_commitment::{
-    Announcement, CHUNK_LEN, Commitment, RawChunk, VerifiedChunk, verify_chunk,
+    Announcement, CHUNK_LEN, Commitment, RawChunk, VerifiedChunk, split_witness, verify_chunk,
 };
 use witness_os::buffer_pool::Buffer;
 use witness_os::commit_priority::yield_to_commits;
@@ -88,7 +88,7 @@ fn write_chunks(
 /// The pause before a read is repeated after an error for which [`is_transient_error`] holds.
 pub const READ_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// A lack of descriptors or memory says nothing about the file, which may be the only copy.
+/// A lack of descriptors or memory affects every file, so the read waits for its end.
 pub fn is_transient_error(error: &io::Error) -> bool {
     matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM))
 }
@@ -109,6 +109,28 @@ impl BodyReader {
         let mut encoded = [0; Announcement::ENCODED_LEN];
         self.file.read_exact_at(&mut encoded, get_file_len(self.witness_len))?;
         Ok(Announcement::decode(&encoded))
+    }
+
+    /// Fails with [`ErrorKind::UnexpectedEof`] if the file lacks bytes of the witness itself.
+    pub(crate) fn check_len(&self) -> io::Result<()> {
+        let metadata = self.file.metadata()?;
+        match metadata.is_file() && metadata.len() < self.witness_len {
+            true => Err(ErrorKind::UnexpectedEof.into()),
+            false => Ok(()),
+        }
+    }
+
+    /// Hashes the witness without the stored paths, and fails unless it matches `commitment`.
+    pub(crate) fn recompute_chunks(
+        &self,
+        commitment: &Commitment,
+    ) -> io::Result<Vec<VerifiedChunk>> {
+        let mut witness = vec![0; commitment.witness_len as usize];
+        self.file.read_exact_at(&mut witness, 0)?;
+        match split_witness(witness.into()) {
+            (witness_root, chunks) if witness_root == commitment.witness_root => Ok(chunks),
+            _ => Err(io::Error::new(ErrorKind::InvalidData, "the bytes do not match witness_root")),
+        }
     }
 
     /// Reads every chunk, and fails unless it matches `commitment`.
@@ -148,8 +170,6 @@ impl BodyReader {
 
 #[cfg(test)]
 mod tests {
-    use witness_commitment::split_witness;
-
     use super::*;
 
     #[test]

@@ -4,13 +4,15 @@
 //! copy has a name of its own, so a delayed removal never hits a newer copy of the same body.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 use std::path::Path;
 use std::{fs, io};
 
 use witness_commitment::{Announcement, CommitmentId};
 
-use crate::BodySource;
 use crate::body_file::get_file_len;
+use crate::deletion::{Permit, permit_deletion};
+use crate::{BodySource, DeletionReason, Role};
 
 pub(crate) const BLOCK_BYTES: u64 = 4096;
 
@@ -95,8 +97,11 @@ pub(crate) struct Index {
     entries: BTreeMap<CommitmentId, Entry>,
     /// The entries that are not pinned, in the order of storing.
     evictable: BTreeSet<(u64, CommitmentId)>,
+    /// The own ones among them.
+    evictable_own: BTreeSet<(u64, CommitmentId)>,
     pinned: BTreeSet<CommitmentId>,
-    /// The pinned entries that a read has failed on, and that are not served.
+    role: Role,
+    /// The entries that a read or a check has failed on, and that are not served.
     suspects: BTreeSet<CommitmentId>,
     /// The source of each own body above the finalized height whose file has disappeared.
     missing_sources: BTreeMap<CommitmentId, Option<BodySource>>,
@@ -112,6 +117,21 @@ pub(crate) struct Index {
 }
 
 impl Index {
+    pub fn get_role(&self) -> Role {
+        self.role
+    }
+
+    pub fn set_role(&mut self, role: Role) {
+        if self.role != Role::Archive && role != Role::Unknown {
+            self.role = role;
+        }
+    }
+
+    /// Returns the size of the bodies whose space pinned ones occupy, or can take by an eviction.
+    pub fn get_claimable_bytes(&self) -> u64 {
+        if self.role == Role::Archive { self.pinned_bytes } else { self.total_bytes }
+    }
+
     pub fn allocate_sequence(&mut self) -> u64 {
         self.next_sequence += 1;
         self.next_sequence - 1
@@ -158,6 +178,20 @@ impl Index {
         self.entries.keys().copied().collect()
     }
 
+    /// Returns the lowest ID above `id`.
+    pub fn find_next_id(&self, id: Option<CommitmentId>) -> Option<CommitmentId> {
+        let start = id.map_or(Bound::Unbounded, Bound::Excluded);
+        self.entries.range((start, Bound::Unbounded)).next().map(|(id, _)| *id)
+    }
+
+    pub fn get_suspects(&self) -> &BTreeSet<CommitmentId> {
+        &self.suspects
+    }
+
+    pub fn is_served(&self, id: CommitmentId) -> bool {
+        self.entries.contains_key(&id) && !self.is_suspect(id)
+    }
+
     pub fn list_pinned_ids(&self) -> Vec<CommitmentId> {
         self.pinned.iter().copied().collect()
     }
@@ -197,6 +231,7 @@ impl Index {
         for entry in self.entries.values().filter(|it| Some(it.id.height) > finalized_height) {
             if entry.is_own && self.pinned.insert(entry.id) {
                 self.evictable.remove(&(entry.sequence, entry.id));
+                self.evictable_own.remove(&(entry.sequence, entry.id));
                 self.pinned_bytes += entry.get_disk_len();
             }
         }
@@ -242,13 +277,18 @@ impl Index {
         let entry = self.entries[&id];
         self.pinned.remove(&id);
         self.pinned_bytes -= entry.get_disk_len();
-        self.evictable.insert((entry.sequence, id));
+        self.add_evictable(&entry);
+    }
+
+    fn add_evictable(&mut self, entry: &Entry) {
+        self.evictable.insert((entry.sequence, entry.id));
+        self.evictable_own.extend(entry.is_own.then_some((entry.sequence, entry.id)));
     }
 
     /// Returns the own entry at or below the finalized height that was stored last.
     pub fn find_newest_final_entry(&self) -> Option<Entry> {
-        let mut entries = self.evictable.iter().rev().map(|(_, id)| self.entries[id]);
-        entries.find(|entry| entry.is_own && Some(entry.id.height) <= self.finalized_height)
+        let mut entries = self.evictable_own.iter().rev().map(|(_, id)| self.entries[id]);
+        entries.find(|entry| Some(entry.id.height) <= self.finalized_height)
     }
 
     pub fn count_evictable(&self) -> usize {
@@ -271,24 +311,32 @@ impl Index {
             self.pinned.insert(entry.id);
             self.pinned_bytes += entry.get_disk_len();
         } else {
-            self.evictable.insert((entry.sequence, entry.id));
+            self.add_evictable(&entry);
         }
         replaced
     }
 
-    /// Removes the oldest entry that is not pinned, other than `kept_id`.
-    pub fn evict_oldest(&mut self, kept_id: Option<CommitmentId>) -> Option<Entry> {
-        let &(_, id) = self.evictable.iter().find(|(_, id)| Some(*id) != kept_id)?;
-        self.remove_entry(id)
+    /// Removes the entry for `id`, if `reason` permits the deletion of its file.
+    pub fn take_entry(&mut self, id: CommitmentId, reason: DeletionReason) -> Option<Permit> {
+        let permit = permit_deletion(self.role, self.get_entry(id)?, self.is_pinned(id), reason)?;
+        self.remove_entry(id);
+        Some(permit)
     }
 
-    /// Removes the entry for `id`. A pinned one only becomes a suspect.
-    pub fn discard_entry(&mut self, id: CommitmentId) -> Option<Entry> {
-        if self.is_pinned(id) {
-            self.suspects.insert(id);
-            return None;
-        }
-        self.remove_entry(id)
+    /// Like [`Self::take_entry`], for the oldest entry that is not pinned, other than `kept_id`.
+    pub fn take_oldest_entry(
+        &mut self,
+        kept_id: Option<CommitmentId>,
+        reason: DeletionReason,
+    ) -> Option<Permit> {
+        let &(_, id) = self.evictable.iter().find(|(_, id)| Some(*id) != kept_id)?;
+        self.take_entry(id, reason)
+    }
+
+    /// Returns false if `id` has no entry.
+    pub fn add_suspect(&mut self, id: CommitmentId) -> bool {
+        self.suspects.extend(self.entries.contains_key(&id).then_some(id));
+        self.is_suspect(id)
     }
 
     /// Removes the entry for `id`. A pinned one remains known to [`Self::get_previous_source`].
@@ -315,10 +363,11 @@ impl Index {
         self.suspects.remove(&id);
     }
 
-    pub fn remove_entry(&mut self, id: CommitmentId) -> Option<Entry> {
+    fn remove_entry(&mut self, id: CommitmentId) -> Option<Entry> {
         let entry = self.entries.remove(&id)?;
         self.total_bytes -= entry.get_disk_len();
         self.evictable.remove(&(entry.sequence, id));
+        self.evictable_own.remove(&(entry.sequence, id));
         self.suspects.remove(&id);
         if self.pinned.remove(&id) {
             self.pinned_bytes -= entry.get_disk_len();

@@ -10,10 +10,13 @@ use tracing::{debug, warn};
 use witness_commitment::{Announcement, Commitment, CommitmentId, VerifiedChunk};
 use witness_os::files::DISK_ADVICE;
 
-use crate::body_index::Entry;
+use crate::deletion::Permit;
 use crate::eviction::CacheError;
+use crate::file_check::FileScan;
 use crate::repair_queue::RepairQueue;
-use crate::{BodyCache, BodyHost, BodySource, READ_RETRY_DELAY, is_transient_error};
+use crate::{
+    BodyCache, BodyHost, BodySource, DeletionReason, READ_RETRY_DELAY, is_transient_error,
+};
 
 /// A body is written this long after it completes, when this node has forwarded it and its
 /// validator has read it.
@@ -39,7 +42,7 @@ struct Write {
 #[derive(Default)]
 struct Jobs {
     writes: VecDeque<Write>,
-    removals: Vec<Entry>,
+    removals: Vec<Permit>,
     repairs: RepairQueue,
     /// The core bounds the chunks that it is loading.
     reads: VecDeque<(CommitmentId, u32)>,
@@ -75,6 +78,9 @@ impl BodyQueue {
         let mut jobs = Jobs::default();
         for id in std::mem::take(&mut cache.missing_own_ids) {
             jobs.repairs.schedule_retry(id, Duration::ZERO);
+        }
+        for id in cache.index.lock().get_suspects() {
+            jobs.repairs.schedule_attempt(*id, Duration::ZERO);
         }
         Self {
             cache,
@@ -147,8 +153,8 @@ impl BodyQueue {
         self.writer_has_work.notify_one();
     }
 
-    /// Makes the writer check the pinned files and update the final marker without delay.
-    pub(crate) fn request_file_check(&self) {
+    /// Makes the writer check the pinned files, update the markers and apply the cap without delay.
+    pub fn request_file_check(&self) {
         self.jobs.lock().is_check_requested = true;
         self.writer_has_work.notify_one();
     }
@@ -157,20 +163,34 @@ impl BodyQueue {
         self.jobs.lock().repairs.pause_attempts();
     }
 
-    /// An own body above the finalized height is kept, and verified again.
-    pub fn queue_removal(&self, id: CommitmentId) {
+    /// Deletes a body that the core no longer counts as stored, or else reports that it still is.
+    pub fn queue_removal(&self, id: CommitmentId, reason: DeletionReason) {
         self.update_finality();
-        match self.cache.discard_body(id) {
-            Some(entry) => self.jobs.lock().removals.push(entry),
-            None => self.queue_repairs(self.cache.is_pinned(id).then_some(id), Duration::ZERO),
+        let permit = self.cache.index.lock().take_entry(id, reason);
+        match permit {
+            Some(permit) => self.jobs.lock().removals.push(permit),
+            None => self.report_state(id),
         }
         self.writer_has_work.notify_one();
     }
 
-    /// Removes a body that a read found damaged, and notifies the core.
-    pub fn discard_body(&self, id: CommitmentId) {
-        self.host.report_lost_body(id);
-        self.queue_removal(id);
+    /// Tells the core what the index has for `id`. Another thread may change that, and report it first.
+    pub(crate) fn report_state(&self, id: CommitmentId) {
+        let get_state = || {
+            let index = self.cache.index.lock();
+            index.get_entry(id).map(|_| index.is_suspect(id))
+        };
+        loop {
+            let is_suspect = get_state();
+            match is_suspect {
+                Some(false) => self.host.report_stored_body(id),
+                Some(true) => self.host.report_unreadable_body(id),
+                None => self.host.report_lost_body(id),
+            }
+            if get_state() == is_suspect {
+                return;
+            }
+        }
     }
 
     pub fn queue_read(&self, id: CommitmentId, index: u32) {
@@ -192,15 +212,18 @@ impl BodyQueue {
 
     pub(crate) fn restore_directory(&self) -> io::Result<()> {
         if self.cache.restore_directory()? {
-            self.report_missing_files();
+            let ids = Vec::from_iter(self.cache.index.lock().list_ids());
+            self.report_missing_files(&ids);
         }
+        // A full disk must still reach the code that frees space. Each later call tries again.
+        _ = self.cache.write_archive_marker();
         Ok(())
     }
 
-    /// Returns false if no file is missing.
-    pub(crate) fn report_missing_files(&self) -> bool {
-        let ids = self.cache.remove_missing_entries();
-        ids.iter().for_each(|id| self.host.report_lost_body(*id));
+    /// Returns false if no file of `ids` is missing.
+    pub(crate) fn report_missing_files(&self, ids: &[CommitmentId]) -> bool {
+        let ids = self.cache.remove_missing_entries(ids);
+        ids.iter().for_each(|id| self.report_state(*id));
         self.queue_repairs(ids.iter().copied(), Duration::ZERO);
         !ids.is_empty()
     }
@@ -222,24 +245,19 @@ impl BodyQueue {
         source: BodySource,
     ) -> io::Result<()> {
         self.update_finality();
-        let report_loss = |id| self.host.report_lost_body(id);
+        let (id, is_own) = (commitment.compute_id(), announcement.is_some());
+        let trailer = announcement.copied().or_else(|| Some(*self.host.find_announcement(&id)?));
+        let report_loss = |id| self.report_state(id);
         let result = self.restore_directory().and_then(|()| {
-            if self.host.is_archive() {
-                self.cache.enable_archive()?;
-            }
-            self.cache.store_body(commitment, chunks, announcement, source, report_loss)
+            self.cache.store_body(commitment, chunks, trailer.as_ref(), is_own, source, report_loss)
         });
-        let id = commitment.compute_id();
         match &result {
             Ok(()) => *self.last_error.lock() = None,
             Err(error) => _ = self.record_write_error(commitment, error),
         }
         // A failed write leaves an earlier copy in place.
-        match self.cache.has_body(id) {
-            true => self.host.report_stored_body(id),
-            false => report_loss(id),
-        }
-        if announcement.is_some() {
+        self.report_state(id);
+        if is_own {
             self.update_reserve();
         }
         result
@@ -267,21 +285,23 @@ impl BodyQueue {
         }
     }
 
-    fn update_final_marker(&self) {
+    fn update_markers(&self) {
         self.update_finality();
-        if let Err(error) = self.cache.update_final_marker() {
-            debug!(%error, "cannot record the newest final witness");
+        if let Err(error) = self.cache.write_archive_marker().and(self.cache.update_final_marker())
+        {
+            debug!(%error, "cannot write a marker");
         }
     }
 
     pub fn run_writer(&self) {
         let mut check_at = Instant::now() + FILE_CHECK_INTERVAL;
+        let mut scan = FileScan::default();
         loop {
             let (mut jobs, now) = (self.jobs.lock(), Instant::now());
             let write_at = jobs.writes.front().map(|write| write.due_at);
-            if let Some(entry) = jobs.removals.pop() {
+            if let Some(permit) = jobs.removals.pop() {
                 drop(jobs);
-                self.cache.remove_file(&entry);
+                permit.delete_file(&self.cache.directory);
             } else if (jobs.is_closed
                 || write_at.is_some_and(|at| at <= now)
                 || is_backlog(jobs.writes.iter().skip(1)))
@@ -295,7 +315,7 @@ impl BodyQueue {
                 }
             } else if jobs.is_closed {
                 drop(jobs);
-                return self.update_final_marker();
+                return self.update_markers();
             } else if let Some((id, delay)) = jobs.repairs.pop_due(now) {
                 drop(jobs);
                 if !self.repair_body(id) {
@@ -303,15 +323,21 @@ impl BodyQueue {
                 }
             } else if std::mem::take(&mut jobs.is_check_requested) || check_at <= now {
                 drop(jobs);
-                self.check_pinned_files();
-                self.update_final_marker();
+                self.cache.list_pinned_ids().into_iter().for_each(|id| _ = self.check_file(id));
+                self.update_markers();
+                self.cache.remove_excess_bodies(|id| self.report_state(id));
+                _ = self.cache.grow_store_reserve();
                 if self.has_publish_write_error() {
                     _ = self.restore_directory();
                 }
                 self.update_reserve();
                 check_at = Instant::now() + FILE_CHECK_INTERVAL;
+            } else if scan.due_at <= now {
+                drop(jobs);
+                self.advance_scan(&mut scan);
             } else {
                 let due_times = write_at.into_iter().chain(jobs.repairs.get_due_time());
+                let due_times = due_times.chain([scan.due_at]);
                 self.writer_has_work.wait_until(&mut jobs, due_times.fold(check_at, Instant::min));
             }
         }
@@ -326,10 +352,15 @@ impl BodyQueue {
             drop(jobs);
             let chunk = self.cache.open_body(id).and_then(|reader| reader.read_chunk(index));
             match chunk.inspect_err(|error| debug!(%id, index, %error, "cannot load a chunk")) {
-                // The core deletes a body whose chunk cannot be loaded.
+                // Every other read would fail too, so one pause serves all of them.
                 Err(error) if is_transient_error(&error) => {
-                    std::thread::sleep(READ_RETRY_DELAY);
-                    self.queue_read(id, index);
+                    let mut jobs = self.jobs.lock();
+                    jobs.reads.push_back((id, index));
+                    let is_open = |jobs: &mut Jobs| !jobs.is_closed;
+                    self.reader_has_work.wait_while_for(&mut jobs, is_open, READ_RETRY_DELAY);
+                    if jobs.is_closed {
+                        return;
+                    }
                 }
                 chunk => self.host.report_loaded_chunk(id, index, chunk.ok()),
             }

@@ -1,75 +1,30 @@
-//! Returns a body to the disk after a failed write, and an own body after damage or a removal.
+//! Returns a body to the disk after a failed write, a read error, damage or a removal.
 //!
 //! A body is *own* if one of this relay's producer keys signed it and its height is not final,
-//! whoever supplied the bytes.
+//! whoever supplied the bytes. A *suspect* is not served until its file has been verified or replaced.
 
-use std::fs;
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
-use tracing::{error, warn};
-use witness_commitment::{Announcement, Commitment, CommitmentId};
+use tracing::{debug, error};
+use witness_commitment::{Commitment, CommitmentId, VerifiedChunk};
 
-use crate::body_file::{append_announcement, get_file_len};
-use crate::body_index::Entry;
-use crate::{BodyCache, BodyQueue, BodySource};
+use crate::{BodyQueue, BodySource, DeletionReason, Role};
 
 /// A publish or a live download has normally stored an own body this long after its acceptance.
 const FIRST_CHECK_DELAY: Duration = Duration::from_secs(5);
 
-impl BodyCache {
-    /// Takes the bodies whose files someone else has removed out of the index, and returns them.
-    pub(crate) fn remove_missing_entries(&self) -> Vec<CommitmentId> {
-        let mut entries = self.index.lock().list_entries();
-        entries.retain(|entry| matches!(self.get_path(entry).try_exists(), Ok(false)));
-        let mut index = self.index.lock();
-        entries.retain(|entry| index.get_entry(entry.id) == Some(*entry));
-        entries.iter().filter_map(|entry| Some(index.remove_missing_entry(entry.id)?.id)).collect()
-    }
+/// The state of a suspect's file that can be read, and is not known to lack the witness.
+enum Verdict {
+    Intact,
+    /// Only the Merkle paths are damaged. These chunks have recomputed ones.
+    Restorable(Vec<VerifiedChunk>),
+    /// The host has no commitment for the file.
+    Unverifiable,
+}
 
-    /// Returns the pinned bodies that are served, although their files are missing or too short,
-    /// each with the number of bytes that it lacks.
-    fn list_incomplete_pinned_ids(&self) -> Vec<(CommitmentId, u64)> {
-        let get_entry = |id| self.index.lock().get_entry(id);
-        let count_missing_bytes = |entry: &Entry| {
-            let expected_len = get_file_len(entry.witness_len) + Announcement::ENCODED_LEN as u64;
-            match fs::metadata(self.get_path(entry)) {
-                Ok(metadata) => expected_len.saturating_sub(metadata.len()),
-                Err(error) if error.kind() == ErrorKind::NotFound => expected_len,
-                Err(_) => 0,
-            }
-        };
-        (self.list_pinned_ids().into_iter().filter_map(get_entry))
-            .filter(|entry| self.has_body(entry.id))
-            .map(|entry| (entry, count_missing_bytes(&entry)))
-            // A publish may have replaced the file during the check.
-            .filter(|(entry, missing_len)| *missing_len > 0 && get_entry(entry.id) == Some(*entry))
-            .map(|(entry, missing_len)| (entry.id, missing_len))
-            .collect()
-    }
-
-    /// Durably rewrites the end of the own file of `announcement`.
-    fn restore_announcement(&self, announcement: &Announcement) -> io::Result<()> {
-        let entry = self.index.lock().get_entry(announcement.commitment.compute_id());
-        let path = self.get_path(&entry.ok_or(ErrorKind::NotFound)?);
-        let file = fs::File::options().write(true).open(path)?;
-        append_announcement(&file, announcement)?;
-        file.sync_data()
-    }
-
-    /// Stops serving a body. Returns its entry for [`Self::remove_file`], which can be slow, unless
-    /// the body is pinned.
-    pub(crate) fn discard_body(&self, id: CommitmentId) -> Option<Entry> {
-        self.index.lock().discard_entry(id)
-    }
-
-    /// Verifies a pinned body after [`Self::discard_body`]. If it is intact, it is served again.
-    pub(crate) fn reinstate_body(&self, commitment: &Commitment) -> io::Result<()> {
-        let id = commitment.compute_id();
-        self.open_body(id)?.verify_body(commitment)?;
-        self.index.lock().clear_suspect(id);
-        Ok(())
-    }
+fn is_damage(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
 }
 
 impl BodyQueue {
@@ -92,39 +47,98 @@ impl BodyQueue {
         }
     }
 
-    /// Starts the repair of each pinned file that is missing or too short. A file that lacks only
-    /// bytes of its announcement is completed in place, and stays readable.
-    pub(crate) fn check_pinned_files(&self) {
-        for (id, missing_len) in self.cache.list_incomplete_pinned_ids() {
-            if missing_len > Announcement::ENCODED_LEN as u64 {
-                self.discard_body(id);
-            } else if let Some(announcement) = self.host.find_announcement(&id)
-                && let Err(error) = self.cache.restore_announcement(&announcement)
-            {
-                warn!(height = id.height, %error, "cannot restore the announcement of an own file");
+    /// Stops serving a body after a failed read, notifies the core, and has the file verified.
+    pub fn suspend_body(&self, id: CommitmentId) {
+        let has_file = self.cache.index.lock().add_suspect(id);
+        self.report_state(id);
+        self.queue_repairs(has_file.then_some(id), Duration::ZERO);
+    }
+
+    /// Returns a warning while files are not served.
+    pub fn get_read_warning(&self) -> Option<String> {
+        let index = self.cache.index.lock();
+        let (suspect_count, lowest_id) =
+            (index.get_suspects().len(), index.get_suspects().first()?);
+        Some(format!(
+            "stored witnesses are damaged or unreadable ({suspect_count}, from height {}): check the \
+             disk and the owner of the files, or import them",
+            lowest_id.height
+        ))
+    }
+
+    fn verify_file(
+        &self,
+        id: CommitmentId,
+        commitment: Option<&Commitment>,
+    ) -> io::Result<Verdict> {
+        let reader = self.cache.open_body(id)?;
+        reader.check_len()?;
+        let Some(commitment) = commitment else { return Ok(Verdict::Unverifiable) };
+        match reader.verify_body(commitment) {
+            Err(error) if is_damage(&error) => {
+                reader.recompute_chunks(commitment).map(Verdict::Restorable)
             }
+            result => result.map(|()| Verdict::Intact),
         }
+    }
+
+    /// Serves a suspect again if its file has the witness, and otherwise deletes the file if that is
+    /// permitted. Returns false if another verification could have another result.
+    fn resolve_suspect(&self, id: CommitmentId, commitment: Option<&Commitment>) -> bool {
+        let entry = self.cache.get_entry(id);
+        if entry.is_none() || self.cache.has_body(id) {
+            return true;
+        }
+        let error = match self.verify_file(id, commitment) {
+            Ok(Verdict::Intact) => {
+                self.cache.index.lock().clear_suspect(id);
+                self.report_state(id);
+                return true;
+            }
+            Ok(Verdict::Restorable(chunks)) => {
+                return commitment.is_some_and(|commitment| self.write_body(commitment, &chunks));
+            }
+            Ok(Verdict::Unverifiable) => return false,
+            Err(error) => error,
+        };
+        let mut index = self.cache.index.lock();
+        let (is_pinned, role) = (index.is_pinned(id), index.get_role());
+        // An import may have replaced the file during the verification.
+        if index.get_entry(id) != entry {
+            return false;
+        } else if is_damage(&error)
+            && let Some(permit) = index.take_entry(id, DeletionReason::Damaged)
+        {
+            drop(index);
+            permit.delete_file(&self.cache.directory);
+        } else if error.kind() == ErrorKind::NotFound && !is_pinned {
+            index.remove_missing_entry(id);
+            drop(index);
+        } else {
+            drop(index);
+            match is_pinned {
+                true => {
+                    error!(height = id.height, %error, "a published witness is damaged on disk")
+                }
+                false => debug!(height = id.height, %error, "cannot verify a stored witness"),
+            }
+            // Each such result costs a read of the whole file, and an archive's backfill replaces it.
+            return error.kind() == ErrorKind::InvalidData && role == Role::Archive;
+        }
+        self.report_state(id);
+        true
     }
 
     /// Tries the file, the memory cache, and for an own body the peers. Returns true if no further
     /// attempt is needed.
     pub(crate) fn repair_body(&self, id: CommitmentId) -> bool {
         self.update_finality();
-        let Some(announcement) = self.host.find_announcement(&id) else {
-            return !self.cache.is_pinned(id) || self.cache.has_body(id);
-        };
-        let commitment = announcement.commitment;
+        let commitment = self.host.find_announcement(&id).map(|it| it.commitment);
+        let is_resolved = self.resolve_suspect(id, commitment.as_ref());
+        let Some(commitment) = commitment else { return is_resolved };
         let is_own = self.is_own(&commitment);
         if !self.cache.needs_body(&commitment, is_own) {
-            return true;
-        }
-        // The read error may have been temporary.
-        if self.cache.is_pinned(id) {
-            let Err(error) = self.cache.reinstate_body(&commitment) else {
-                self.host.report_stored_body(id);
-                return true;
-            };
-            error!(height = id.height, %error, "a published witness is damaged on disk");
+            return is_resolved;
         }
         if let Some(chunks) = self.host.list_chunks_to_store(&id) {
             return self.write_body(&commitment, &chunks);
@@ -144,6 +158,6 @@ impl BodyQueue {
                 self.host.demand_witness(&commitment);
             }
         }
-        !is_own
+        !is_own && is_resolved
     }
 }

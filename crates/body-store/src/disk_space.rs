@@ -1,5 +1,6 @@
 //! The free space that a file system reports, and the headroom that bodies leave on it.
 
+use std::fs::File;
 use std::path::Path;
 
 const HEADROOM_BYTES_MAX: u64 = 256 << 20;
@@ -24,4 +25,32 @@ pub(crate) fn measure_space(directory: &Path) -> Option<DiskSpace> {
         available_bytes: to_bytes(stats.f_bavail),
         headroom_bytes: compute_headroom_bytes(to_bytes(stats.f_blocks)),
     })
+}
+
+/// XFS and btrfs free a removed file's blocks in the background. This waits for them.
+pub(crate) fn sync_file_system(directory: &Path) {
+    _ = File::open(directory).map(rustix::fs::syncfs);
+}
+
+/// Returns whether the deletion of `evicted_bytes` in `directory` has freed space, or `None` if
+/// `previous_space` had room for the `write_len` bytes, so that another limit has refused them.
+pub(crate) fn has_gained_space(
+    previous_space: Option<DiskSpace>,
+    write_len: u64,
+    evicted_bytes: u64,
+    directory: &Path,
+    measure_space: impl Fn(&Path) -> Option<DiskSpace>,
+) -> Option<bool> {
+    let previous =
+        previous_space.filter(|it| it.available_bytes < write_len + it.headroom_bytes)?;
+    // The file system may compress, and other programs write too.
+    let expected_bytes = previous.available_bytes + evicted_bytes / 8;
+    let has_gained =
+        || measure_space(directory).is_some_and(|it| it.available_bytes > expected_bytes);
+    Some(
+        has_gained() || {
+            sync_file_system(directory);
+            has_gained()
+        },
+    )
 }

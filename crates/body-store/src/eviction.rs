@@ -1,18 +1,20 @@
 //! Removes the oldest bodies that are not pinned: for the configured cap, for the headroom of the file
 //! system, and after a write that has found no space.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use tracing::warn;
 use witness_commitment::CommitmentId;
 use witness_os::files::is_out_of_space;
 
 use crate::body_index::{Entry, Index};
-use crate::disk_space::compute_headroom_bytes;
-use crate::{BodyCache, BodyQueue};
+use crate::deletion::Permit;
+use crate::disk_space::{compute_headroom_bytes, has_gained_space, sync_file_system};
+use crate::{BodyCache, BodyQueue, DeletionReason, Role};
 
 /// The cap of a cache that has no other limit, and is no archive.
 pub const DEFAULT_DISK_CACHE_MIB: u32 = 16384;
@@ -24,8 +26,35 @@ const FINAL_OWN_BYTES_MAX: u64 = 4 << 30;
 /// publish.
 const COUNT_EVICTIONS_MAX: usize = 2;
 
-/// A write frees space at most this often. Under a snapshot, an eviction frees nothing.
-const EVICTION_ROUNDS_MAX: usize = 4;
+/// A write frees space at most this often. As many evictions in a row without an effect are futile.
+const EVICTION_ROUNDS_MAX: u32 = 4;
+
+/// While evictions are futile, the pause before the next one doubles within these bounds.
+const FUTILE_PAUSE_MIN: Duration = Duration::from_secs(1);
+const FUTILE_PAUSE_MAX: Duration = Duration::from_secs(60);
+
+/// The evictions for a full disk since one has freed space, or a body was written. Under a snapshot, none
+/// frees any. Each then takes only the size of its write, to find out whether that has changed.
+#[derive(Default)]
+pub(crate) struct FutileRounds {
+    round_count: u32,
+    paused_until: Option<Instant>,
+}
+
+impl FutileRounds {
+    /// `has_gained` is `None` if `statvfs` does not show the limit that the write has met.
+    fn record_round(&mut self, has_gained: Option<bool>) {
+        self.round_count = match has_gained {
+            Some(true) => 0,
+            Some(false) => EVICTION_ROUNDS_MAX.max(self.round_count + 1),
+            None => self.round_count + 1,
+        };
+        self.paused_until = self.round_count.checked_sub(EVICTION_ROUNDS_MAX).map(|count| {
+            let pause = FUTILE_PAUSE_MIN.saturating_mul(2u32.saturating_pow(count));
+            Instant::now() + pause.min(FUTILE_PAUSE_MAX)
+        });
+    }
+}
 
 /// Why a body from peers has no room, although the disk works.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -40,17 +69,18 @@ pub(crate) enum CacheError {
 }
 
 impl BodyCache {
-    /// Applies a lowered `disk_cache_mib`. Call it at the start, once finality is known.
-    pub fn remove_excess_bodies(&self) {
-        if self.is_archive() {
-            return;
-        }
+    /// Applies a lowered `disk_cache_mib`, once the role permits that.
+    pub(crate) fn remove_excess_bodies(&self, mut handle_eviction: impl FnMut(CommitmentId)) {
         if self.get_capacity_bytes() == 0 {
             let entries = self.index.lock().list_entries();
-            entries.iter().filter(|it| !it.is_own).for_each(|it| self.remove_body(it.id));
+            let ids = entries.iter().filter(|it| !it.is_own).map(|it| it.id);
+            ids.filter(|id| self.delete_body(*id, DeletionReason::OverCap))
+                .for_each(&mut handle_eviction);
         }
         let cap_bytes = self.get_eviction_threshold();
-        self.evict_while(None, drop, |index, _| index.get_total_bytes() > cap_bytes);
+        self.evict_while(None, DeletionReason::OverCap, handle_eviction, |index, _| {
+            index.get_total_bytes() > cap_bytes
+        });
     }
 
     pub(crate) fn get_capacity_bytes(&self) -> u64 {
@@ -69,33 +99,35 @@ impl BodyCache {
         }
     }
 
-    /// Evicts for `disk_cache_mib` and `body_count_limit`. An own body is admitted beyond both.
+    /// Evicts for `disk_cache_mib` and `body_count_limit`. An own body is admitted beyond both, and so is
+    /// any while the role is unknown.
     pub(crate) fn evict_for_cap(
         &self,
         new_entry: &Entry,
-        mut handle_eviction: impl FnMut(CommitmentId),
+        handle_eviction: impl FnMut(CommitmentId),
     ) -> io::Result<()> {
-        let (id, cap_bytes) = (Some(new_entry.id), self.get_eviction_threshold());
-        let exceeds_cap =
-            |index: &Index| index.get_total_bytes() + new_entry.get_disk_len() > cap_bytes;
-        if !self.is_archive() {
-            self.evict_while(id, &mut handle_eviction, |index, evicted| {
-                exceeds_cap(index)
-                    || (index.count_evictable() >= self.body_count_limit
-                        && evicted.len() < COUNT_EVICTIONS_MAX)
-            });
+        let (id, cap_bytes) = (new_entry.id, self.get_eviction_threshold());
+        let exceeds_cap = |index: &Index| {
+            let replaced_bytes = index.get_entry(id).map_or(0, |entry| entry.get_disk_len());
+            index.get_total_bytes() - replaced_bytes + new_entry.get_disk_len() > cap_bytes
+        };
+        self.evict_while(Some(id), DeletionReason::OverCap, handle_eviction, |index, evicted| {
+            exceeds_cap(index)
+                || (index.count_evictable() >= self.body_count_limit
+                    && evicted.len() < COUNT_EVICTIONS_MAX)
+        });
+        let index = self.index.lock();
+        match index.get_role() {
+            _ if new_entry.is_own || !exceeds_cap(&index) => Ok(()),
+            Role::Unknown => Ok(()),
+            Role::Cache => Err(io::Error::other(CacheError::PinnedBodies)),
+            Role::Archive => Err(io::Error::other(CacheError::FullArchive)),
         }
-        if new_entry.is_own || !exceeds_cap(&self.index.lock()) {
-            return Ok(());
-        }
-        Err(io::Error::other(match self.is_archive() {
-            true => CacheError::FullArchive,
-            false => CacheError::PinnedBodies,
-        }))
     }
 
     /// Calls `write`, which allocates `len` bytes for the body `id`. While that finds no space, or would
-    /// take half of the headroom, frees space and tries again. An archive frees none unless `is_own`.
+    /// take half of the headroom, frees space and tries again. An archive leaves the
+    /// headroom to own bodies.
     pub(crate) fn write_with_eviction(
         &self,
         id: CommitmentId,
@@ -119,8 +151,10 @@ impl BodyCache {
                 _ => Err(io::Error::other(CacheError::FullArchive)),
             };
         }
-        let mut needs_sync =
-            missing_bytes > 0 && self.free_space(Some(id), missing_bytes, &mut handle_eviction);
+        let is_futile = self.futile_rounds.lock().paused_until.is_some();
+        let mut needs_sync = missing_bytes > 0
+            && !is_futile
+            && self.free_space(Some(id), missing_bytes, &mut handle_eviction);
         let mut try_write = || match measure_missing_bytes(2) {
             0 => write(),
             _ => Err(ErrorKind::StorageFull.into()),
@@ -142,7 +176,7 @@ impl BodyCache {
             }
             (needs_sync, result) = (!needs_sync, try_write());
         }
-        result
+        result.inspect(|()| *self.futile_rounds.lock() = FutileRounds::default())
     }
 
     /// Frees `len` bytes and a headroom, so that the following writes do not fail too.
@@ -152,12 +186,18 @@ impl BodyCache {
         len: u64,
         handle_eviction: impl FnMut(CommitmentId),
     ) -> bool {
-        let used_bytes = self.get_used_bytes();
-        let len = len + compute_headroom_bytes(used_bytes).max(1);
-        let is_freed = self.free_space(kept_id, len, handle_eviction);
-        if self.get_used_bytes() < used_bytes {
+        let (used_bytes, space) = (self.get_used_bytes(), self.measure_space());
+        let is_futile = self.futile_rounds.lock().paused_until.is_some();
+        let extra_bytes = if is_futile { 0 } else { compute_headroom_bytes(used_bytes) };
+        let is_freed = self.free_space(kept_id, len + extra_bytes.max(1), handle_eviction);
+        let evicted_bytes = used_bytes.saturating_sub(self.get_used_bytes());
+        if evicted_bytes > 0 {
+            let has_gained =
+                has_gained_space(space, len, evicted_bytes, &self.directory, &self.measure_space);
+            self.futile_rounds.lock().record_round(has_gained);
             warn!(
                 used_bytes,
+                has_freed_space = has_gained,
                 "evicted witnesses after a write found the disk or a disk quota full"
             );
         }
@@ -180,9 +220,11 @@ impl BodyCache {
             let claimed_bytes = self.index.lock().sum_unwritten_bytes(None);
             reserve.release(len, kept_bytes.max(claimed_bytes))
         };
+        let is_paused = self.futile_rounds.lock().paused_until > Some(Instant::now());
         release_reserve(true)
-            || self
-                .evict_while(kept_id, handle_eviction, |it, _| it.get_total_bytes() > target_bytes)
+            || self.evict_while(kept_id, DeletionReason::DiskFull, handle_eviction, |index, _| {
+                !is_paused && index.get_total_bytes() > target_bytes
+            })
             || release_reserve(false)
     }
 
@@ -191,26 +233,27 @@ impl BodyCache {
     fn evict_while(
         &self,
         kept_id: Option<CommitmentId>,
+        reason: DeletionReason,
         mut handle_eviction: impl FnMut(CommitmentId),
-        needs_eviction: impl Fn(&Index, &[Entry]) -> bool,
+        needs_eviction: impl Fn(&Index, &[Permit]) -> bool,
     ) -> bool {
         let (mut index, mut evicted) = (self.index.lock(), Vec::new());
         while needs_eviction(&index, &evicted)
-            && let Some(entry) = index.evict_oldest(kept_id)
+            && let Some(permit) = index.take_oldest_entry(kept_id, reason)
         {
-            evicted.push(entry);
+            evicted.push(permit);
         }
         drop(index);
-        for entry in &evicted {
-            handle_eviction(entry.id);
-            self.remove_file(entry);
+        let has_evicted = !evicted.is_empty();
+        for permit in evicted {
+            handle_eviction(permit.get_entry().id);
+            permit.delete_file(&self.directory);
         }
-        !evicted.is_empty()
+        has_evicted
     }
 
-    /// XFS and btrfs free a removed file's blocks in the background. This waits for them.
     pub(crate) fn sync_file_system(&self) {
-        _ = File::open(&self.directory).map(rustix::fs::syncfs);
+        sync_file_system(&self.directory);
     }
 }
 
@@ -219,12 +262,17 @@ impl BodyQueue {
     pub fn release_space(&self, store_path: &Path) -> bool {
         let cache = &self.cache;
         let get_device = |path: &Path| fs::metadata(path).ok().map(|metadata| metadata.dev());
-        if get_device(&cache.directory) != store_path.parent().and_then(get_device) {
+        let is_on_store_device =
+            |path: &Path| get_device(path) == store_path.parent().and_then(get_device);
+        if cache.store_path.as_deref().and_then(Path::parent).is_some_and(is_on_store_device)
+            && cache.release_store_reserve()
+        {
+            return true;
+        } else if !is_on_store_device(&cache.directory) {
             return false;
         }
         self.update_finality();
-        let free_space =
-            || cache.free_space_after_failure(None, 0, |id| self.host.report_lost_body(id));
+        let free_space = || cache.free_space_after_failure(None, 0, |id| self.report_state(id));
         // Without the store, not even the rollback that has pinned them becomes durable.
         let unpin_body = || cache.index.lock().unpin_formerly_final_entry();
         let is_freed = free_space() || (unpin_body() && free_space());

@@ -7,8 +7,7 @@ use witness_commitment::{Commitment, CommitmentId, RawChunk, VerifiedAnnouncemen
 pub trait BodyHost: Send + Sync {
     fn get_finalized_height(&self) -> Option<u64>;
 
-    /// Returns true if this relay keeps every witness.
-    fn is_archive(&self) -> bool;
+    fn get_role(&self) -> crate::Role;
 
     /// Returns true if one of this relay's keys signed `commitment`, and its height is not final.
     fn is_own_unfinalized(&self, commitment: &Commitment) -> bool;
@@ -23,8 +22,11 @@ pub trait BodyHost: Send + Sync {
 
     fn report_stored_body(&self, id: CommitmentId);
 
-    /// The body was evicted, is damaged or missing, or could not be written.
+    /// The body has no file: it was deleted, is missing, or could not be written.
     fn report_lost_body(&self, id: CommitmentId);
+
+    /// The body has a file that is not served. The host must keep its commitment.
+    fn report_unreadable_body(&self, id: CommitmentId);
 
     /// Answers [`crate::BodyQueue::queue_read`]. `chunk` is not verified, and is `None` after a read error.
     fn report_loaded_chunk(&self, id: CommitmentId, index: u32, chunk: Option<RawChunk>);

@@ -6,16 +6,19 @@
 //! A body is *own* if one of the relay's producer keys signed it, and *pinned* while it is own and
 //! its height is not final.
 //!
-//! | | Pinned body | Other body |
-//! |---|---|---|
-//! | After a write returns | durable | may be lost in a crash |
-//! | When [`CacheLimits::disk_cache_mib`] or the disk is full | kept | evicted, oldest write first |
-//! | When it is damaged or missing | restored from memory or from peers | removed |
-//! | Beyond [`CacheLimits::unfinalized_limit_mib`] | refused by [`BodyQueue::reserve_space`] | |
+//! | | Pinned body | Body of an archive | Other body |
+//! |---|---|---|---|
+//! | After a write returns | durable | whole or absent after a crash | may be lost in a crash |
+//! | When [`CacheLimits::disk_cache_mib`] or the disk is full | kept | kept | evicted, oldest write first |
+//! | After a read error | kept, and verified again | the same | the same |
+//! | When it is damaged | kept until it is replaced | the same | removed |
+//! | Beyond [`CacheLimits::unfinalized_limit_mib`] | refused by [`BodyQueue::reserve_space`] | | |
+//!
+//! One function decides each deletion, from the [`Role`] and a [`DeletionReason`].
 //!
 //! # Use
 //!
-//! 1. Open a [`BodyCache`], give it the finalized height, and call [`BodyCache::remove_excess_bodies`].
+//! 1. Open a [`BodyCache`], and give it the finalized height.
 //! 2. Pass it and a [`BodyHost`] to [`BodyQueue::new`]. Run [`BodyQueue::run_writer`] and
 //!    [`BodyQueue::run_reader`] on one thread each.
 //! 3. For a publish, call [`BodyQueue::reserve_space`] before signing, and hold the reservation until
@@ -32,17 +35,20 @@ mod body_file;
 mod body_index;
 mod body_queue;
 mod body_repair;
+mod deletion;
 mod disk_space;
 mod eviction;
+mod file_check;
 mod final_marker;
 mod host;
+mod import;
 mod listing;
 mod own_space;
 mod repair_queue;
 mod reserve;
 mod rollback;
 
-pub use archive::is_archive_directory;
+pub use archive::{get_store_reserve_path, is_archive_directory, release_store_reserve};
 pub use body_cache::{BodyCache, BodySource, CacheLimits};
 pub use body_file::{
     BodyReader, READ_RETRY_DELAY, WITNESS_LEN_MAX, append_announcement, is_transient_error,
@@ -50,8 +56,9 @@ pub use body_file::{
 };
 pub use body_index::get_disk_len;
 pub use body_queue::BodyQueue;
+pub use deletion::{DeletionReason, Role};
 pub use disk_space::compute_headroom_bytes;
 pub use eviction::DEFAULT_DISK_CACHE_MIB;
 pub use host::BodyHost;
-pub use listing::{EvictableFile, list_evictable_files, measure_bodies};
+pub use listing::{EvictableFile, evict_files, list_evictable_files, measure_bodies};
 pub use own_space::SpaceReservation;

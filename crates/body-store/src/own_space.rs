@@ -53,7 +53,7 @@ impl Drop for SpaceReservation {
 /// The result of the latest [`BodyCache::update_reserve`], for callers that must not wait for the disk.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct DiskStatus {
-    /// What all bodies together may occupy.
+    /// What the pinned bodies may occupy.
     limit_bytes: u64,
     /// The reserve cannot grow for another reason than a lack of space.
     has_write_error: bool,
@@ -114,7 +114,7 @@ impl BodyCache {
         let mut limit_bytes = self.measure_disk_limit(&reserve);
         let index = self.index.lock();
         let (used_bytes, claimed_bytes) =
-            (index.get_total_bytes(), index.sum_unwritten_bytes(None));
+            (index.get_claimable_bytes(), index.sum_unwritten_bytes(None));
         let pinned_bytes = index.get_pinned_bytes() - claimed_bytes;
         drop(index);
         let unused_bytes = limit_bytes.saturating_sub(used_bytes);
@@ -136,16 +136,16 @@ impl BodyCache {
         *self.disk_status.lock() = DiskStatus { limit_bytes, has_write_error };
     }
 
-    /// Returns what `statvfs` leaves for all bodies.
+    /// Returns what `statvfs` leaves for pinned bodies.
     fn measure_disk_limit(&self, reserve: &Reserve) -> u64 {
+        let claimable_bytes = self.index.lock().get_claimable_bytes();
         self.measure_space().map_or(u64::MAX, |space| {
-            (space.available_bytes.saturating_add(self.get_used_bytes() + reserve.get_len()))
+            (space.available_bytes.saturating_add(claimable_bytes + reserve.get_len()))
                 .saturating_sub(space.headroom_bytes)
         })
     }
 
-    /// Every body that is not pinned can be evicted for one that is. The bodies of earlier epochs do
-    /// not count toward `unfinalized_limit_bytes`.
+    /// The bodies of earlier epochs do not count toward `unfinalized_limit_bytes`.
     pub(crate) fn get_unfinalized_space(
         &self,
         index: &Index,
@@ -179,10 +179,10 @@ impl BodyQueue {
     ) -> Result<SpaceReservation, String> {
         self.update_finality();
         let restore_result = self.restore_directory();
-        let reserve = || self.cache.reserve_space(commitment, |id| self.host.report_lost_body(id));
+        let reserve = || self.cache.reserve_space(commitment, |id| self.report_state(id));
         let is_full = |result: &io::Result<_>| result.as_ref().is_err_and(is_out_of_space);
         let mut result = restore_result.and(reserve());
-        if is_full(&result) && self.report_missing_files() {
+        if is_full(&result) && self.report_missing_files(&self.cache.list_pinned_ids()) {
             result = reserve();
         }
         // Only the publish of a new block shows which branch the chain follows.

@@ -29,6 +29,14 @@ pub(crate) struct Reserve {
 }
 
 impl Reserve {
+    /// Opens or creates a reserve that outlives the process. The holes of a sparse copy do not count.
+    pub fn open_named(path: &Path) -> io::Result<Self> {
+        let file = File::options().write(true).create(true).truncate(false).open(path)?;
+        let metadata = file.metadata()?;
+        let len = metadata.len().min(metadata.blocks() * 512) / EXTENT_BYTES * EXTENT_BYTES;
+        Ok(Self { file: Some(file), len, ..Self::default() })
+    }
+
     pub fn get_len(&self) -> u64 {
         self.len
     }

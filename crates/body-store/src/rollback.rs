@@ -67,7 +67,9 @@ impl BodyQueue {
         earlier_bodies
     }
 
+    /// Also updates the role, so it precedes each deletion.
     pub(crate) fn update_finality(&self) {
+        self.cache.set_role(self.host.get_role());
         let rollback_count = self.cache.index.lock().get_rollback_count();
         let finalized_height = self.host.get_finalized_height();
         let mut index = self.cache.index.lock();

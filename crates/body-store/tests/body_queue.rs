@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use witness_body_store::{
-    BodyCache, BodyHost, BodyQueue, BodySource, CacheLimits, list_evictable_files, measure_bodies,
+    BodyCache, BodyHost, BodyQueue, BodySource, CacheLimits, DeletionReason, Role,
+    list_evictable_files, measure_bodies,
 };
 use witness_commitment::{
     Commitment, CommitmentId, Hash, RawChunk, SecretKey, VerifiedAnnouncement, VerifiedChunk,
@@ -53,6 +54,7 @@ impl Body {
 enum Report {
     Stored(u64),
     Lost(u64),
+    Unreadable(u64),
     Demanded(u64),
     Loaded(u64, Option<RawChunk>),
     StorageError,
@@ -61,7 +63,7 @@ enum Report {
 #[derive(Default)]
 struct CoreState {
     finalized_height: Option<u64>,
-    is_archive: bool,
+    role: Role,
     announcements: BTreeMap<CommitmentId, VerifiedAnnouncement>,
     memory_cache: BTreeMap<CommitmentId, Vec<VerifiedChunk>>,
 }
@@ -76,8 +78,8 @@ impl BodyHost for Host {
         self.core.lock().finalized_height
     }
 
-    fn is_archive(&self) -> bool {
-        self.core.lock().is_archive
+    fn get_role(&self) -> Role {
+        self.core.lock().role
     }
 
     fn is_own_unfinalized(&self, commitment: &Commitment) -> bool {
@@ -105,6 +107,10 @@ impl BodyHost for Host {
         self.reports.send(Report::Lost(id.height)).unwrap();
     }
 
+    fn report_unreadable_body(&self, id: CommitmentId) {
+        self.reports.send(Report::Unreadable(id.height)).unwrap();
+    }
+
     fn report_loaded_chunk(&self, id: CommitmentId, _index: u32, chunk: Option<RawChunk>) {
         self.reports.send(Report::Loaded(id.height, chunk)).unwrap();
     }
@@ -125,10 +131,18 @@ struct Store {
 
 impl Store {
     fn open(root: &Path) -> Self {
-        let (directory, core) = (root.join("bodies"), Arc::<Mutex<CoreState>>::default());
+        Self::open_as(root, Role::Cache, LIMITS)
+    }
+
+    fn open_as(root: &Path, role: Role, limits: CacheLimits) -> Self {
+        let directory = root.join("bodies");
+        let core = Arc::new(Mutex::new(CoreState { role, ..CoreState::default() }));
         let (sender, reports) = mpsc::channel();
         let host = Box::new(Host { core: core.clone(), reports: sender });
-        let queue = Arc::new(BodyQueue::new(BodyCache::open(&directory, LIMITS).unwrap(), host));
+        let queue = Arc::new(BodyQueue::new(
+            BodyCache::open(&directory, limits, Role::Unknown).unwrap(),
+            host,
+        ));
         let threads = [BodyQueue::run_writer, BodyQueue::run_reader].map(|run| {
             let queue = queue.clone();
             thread::spawn(move || run(&queue))
@@ -150,6 +164,24 @@ impl Store {
         self.queue.queue_write(body.announcement.commitment, body.chunks.clone());
     }
 
+    /// Receives `body` with its announcement, and returns the path of its file.
+    fn store_cached_body(&self, body: &Body) -> PathBuf {
+        self.core.lock().announcements.insert(body.id, body.announcement);
+        self.receive_body(body);
+        self.assert_reports([Report::Stored(body.id.height)]);
+        let mut paths = self.directory.read_dir().unwrap().map(|entry| entry.unwrap().path());
+        paths.find(|path| path.to_str().unwrap().contains(&body.id.to_string())).unwrap()
+    }
+
+    #[track_caller]
+    fn wait_for_report(&self, expected: Report) {
+        while self.reports.recv_timeout(TIMEOUT).unwrap() != expected {}
+    }
+
+    fn wait_for_marker(&self) {
+        wait_until(|| witness_body_store::is_archive_directory(&self.directory));
+    }
+
     #[track_caller]
     fn assert_reports(&self, expected: impl IntoIterator<Item = Report>) {
         for report in expected {
@@ -169,6 +201,18 @@ impl Store {
     fn damage_file(&self) {
         let path = self.directory.read_dir().unwrap().next().unwrap().unwrap().path();
         fs::File::options().write(true).open(path).unwrap().write_all_at(&[255], 0).unwrap();
+    }
+}
+
+#[track_caller]
+fn wait_until(condition: impl Fn() -> bool) {
+    let deadline = std::time::Instant::now() + TIMEOUT;
+    while !condition() {
+        assert!(
+            std::time::Instant::now() < deadline,
+            "the condition does not hold after {TIMEOUT:?}"
+        );
+        thread::sleep(Duration::from_millis(10));
     }
 }
 
@@ -239,8 +283,8 @@ fn repairs_a_damaged_own_body_from_memory() {
     let chunk = store.queue.cache.open_body(body.id).unwrap().read_chunk(0).unwrap();
     assert!(verify_chunk(&body.announcement.commitment, chunk).is_err());
 
-    store.queue.discard_body(body.id);
-    store.assert_reports([Report::Lost(1), Report::Stored(1)]);
+    store.queue.suspend_body(body.id);
+    store.assert_reports([Report::Unreadable(1), Report::Stored(1)]);
     store.assert_serves(&body);
     assert!(store.queue.cache.is_pinned(body.id));
 }
@@ -251,8 +295,8 @@ fn keeps_a_damaged_own_file_until_peers_have_replaced_it() {
     let (store, body) = (Store::open(root.path()), Body::build(1, OWN_KEY));
     store.publish_body(&body).unwrap();
     store.damage_file();
-    store.queue.discard_body(body.id);
-    store.assert_reports([Report::Lost(1), Report::Demanded(1)]);
+    store.queue.suspend_body(body.id);
+    store.assert_reports([Report::Unreadable(1), Report::Demanded(1)]);
     assert_eq!(measure_bodies(&store.directory).unwrap().0, 1);
 
     store.receive_body(&body);
@@ -276,7 +320,7 @@ fn lists_an_own_file_as_evictable_only_once_it_is_final() {
     for (finalized_height, expected) in
         [(None, &bodies[1..]), (Some(4), &bodies[1..]), (Some(5), &bodies)]
     {
-        let files = list_evictable_files(&directory, finalized_height);
+        let files = list_evictable_files(&directory, Role::Unknown, finalized_height);
         assert_eq!(files.len(), expected.len(), "{finalized_height:?}");
         for (file, body) in files.iter().zip(expected) {
             assert!(file.path.to_str().unwrap().contains(&body.id.to_string()));
@@ -290,7 +334,7 @@ fn full_archive_evicts_nothing_also_once_the_core_no_longer_calls_it_one() {
     let root = tempfile::tempdir().unwrap();
     let bodies = [1, 2, 3].map(|height| Body::build(height, OTHER_KEY));
     let store = Store::open(root.path());
-    store.core.lock().is_archive = true;
+    store.core.lock().role = Role::Archive;
     bodies[..2].iter().for_each(|body| store.receive_body(body));
     store.assert_reports([Report::Stored(1), Report::Stored(2)]);
     drop(store);
@@ -300,6 +344,127 @@ fn full_archive_evicts_nothing_also_once_the_core_no_longer_calls_it_one() {
     store.assert_reports([Report::StorageError, Report::Lost(3)]);
     assert!(store.queue.get_error().unwrap().contains("the archive fills"));
     store.publish_body(&Body::build(4, OWN_KEY)).unwrap();
-    store.queue.cache.remove_excess_bodies();
+    for reason in
+        [DeletionReason::OverCap, DeletionReason::Expired, DeletionReason::CommitmentRemoved]
+    {
+        store.queue.queue_removal(bodies[0].id, reason);
+        store.assert_reports([Report::Stored(1)]);
+    }
     bodies[..2].iter().for_each(|body| store.assert_serves(body));
+    assert!(list_evictable_files(&store.directory, Role::Unknown, Some(4)).is_empty());
+}
+
+#[test]
+fn applies_the_cap_only_once_the_relay_is_known_to_be_no_archive() {
+    for (role, expected_count) in [(Role::Archive, 3), (Role::Cache, 2)] {
+        let root = tempfile::tempdir().unwrap();
+        let store = Store::open_as(root.path(), Role::Unknown, LIMITS);
+        (1..=3).for_each(|height| store.receive_body(&Body::build(height, OTHER_KEY)));
+        store.assert_reports((1..=3).map(Report::Stored));
+        store.core.lock().role = role;
+        store.queue.request_file_check();
+        match role {
+            Role::Cache => store.assert_reports([Report::Lost(1)]),
+            _ => store.wait_for_marker(),
+        }
+        let directory = store.directory.clone();
+        drop(store);
+        assert_eq!(measure_bodies(&directory).unwrap().0, expected_count);
+    }
+}
+
+#[test]
+fn archive_restores_its_marker_with_its_directory() {
+    let root = tempfile::tempdir().unwrap();
+    let store = Store::open_as(root.path(), Role::Archive, LIMITS);
+    store.store_cached_body(&Body::build(1, OTHER_KEY));
+    fs::rename(&store.directory, root.path().join("removed")).unwrap();
+    store.receive_body(&Body::build(2, OTHER_KEY));
+    store.wait_for_marker();
+}
+
+#[test]
+fn read_error_deletes_nothing_and_the_body_is_served_again_after_it() {
+    for (role, key) in
+        [(Role::Cache, OTHER_KEY), (Role::Archive, OTHER_KEY), (Role::Cache, OWN_KEY)]
+    {
+        let (root, body) = (tempfile::tempdir().unwrap(), Body::build(1, key));
+        let store = Store::open_as(root.path(), role, LIMITS);
+        let (path, moved_path) = (store.store_cached_body(&body), root.path().join("moved"));
+        // Opening it fails with ELOOP, also for root.
+        fs::hard_link(&path, &moved_path).unwrap();
+        std::os::unix::fs::symlink(&path, root.path().join("loop")).unwrap();
+        fs::rename(root.path().join("loop"), &path).unwrap();
+        store.queue.suspend_body(body.id);
+        store.assert_reports([Report::Unreadable(1)]);
+        // Removals and the first verification precede this write.
+        store.receive_body(&Body::build(2, OTHER_KEY));
+        store.wait_for_report(Report::Stored(2));
+        assert!(path.is_symlink() && store.queue.get_read_warning().is_some());
+
+        fs::rename(&moved_path, &path).unwrap();
+        store.wait_for_report(Report::Stored(1));
+        store.assert_serves(&body);
+        assert_eq!(store.queue.get_read_warning(), None);
+    }
+}
+
+#[test]
+fn only_a_cache_deletes_a_damaged_file_without_a_replacement() {
+    for role in [Role::Cache, Role::Archive, Role::Unknown] {
+        let (root, body) = (tempfile::tempdir().unwrap(), Body::build(1, OTHER_KEY));
+        let store = Store::open_as(root.path(), role, LIMITS);
+        let path = store.store_cached_body(&body);
+        fs::File::options().write(true).open(&path).unwrap().write_all_at(&[255], 0).unwrap();
+        store.queue.suspend_body(body.id);
+        store.receive_body(&Body::build(2, OTHER_KEY));
+        store.wait_for_report(Report::Stored(2));
+        assert_eq!(path.exists(), role != Role::Cache, "{role:?}");
+        store.queue.import_body(&body.announcement.commitment, &body.chunks).unwrap();
+        assert!(!path.exists());
+        store.wait_for_report(Report::Stored(1));
+        store.assert_serves(&body);
+    }
+}
+
+#[test]
+fn recomputes_merkle_paths_that_are_damaged_or_cut_off() {
+    for file_len in [WITNESS_LEN, 2 * WITNESS_LEN] {
+        let (root, body) = (tempfile::tempdir().unwrap(), Body::build(1, OTHER_KEY));
+        let store = Store::open(root.path());
+        let file = fs::File::options().write(true).open(store.store_cached_body(&body)).unwrap();
+        [WITNESS_LEN, file_len].into_iter().for_each(|len| file.set_len(len as u64).unwrap());
+        store.queue.suspend_body(body.id);
+        store.assert_reports([Report::Unreadable(1), Report::Stored(1)]);
+        store.assert_serves(&body);
+    }
+}
+
+#[test]
+fn reports_truncated_and_removed_files_without_a_read() {
+    let (root, limits) = (tempfile::tempdir().unwrap(), CacheLimits::default());
+    let bodies = [1, 2, 3].map(|height| Body::build(height, OTHER_KEY));
+    let store = Store::open_as(root.path(), Role::Archive, limits);
+    let paths = bodies.each_ref().map(|body| store.store_cached_body(body));
+    drop(store);
+    fs::write(&paths[0], "").unwrap();
+    let store = Store::open_as(root.path(), Role::Archive, limits);
+    assert_eq!(store.queue.cache.list_ids(), [bodies[1].id, bodies[2].id].into());
+    fs::write(&paths[1], "").unwrap();
+    fs::remove_file(&paths[2]).unwrap();
+    store.assert_reports([Report::Unreadable(2), Report::Unreadable(3), Report::Lost(3)]);
+    assert!(paths[0].exists() && paths[1].exists());
+}
+
+#[test]
+fn appends_the_announcement_to_a_file_of_an_earlier_release() {
+    let (root, body) = (tempfile::tempdir().unwrap(), Body::build(1, OTHER_KEY));
+    let store = Store::open(root.path());
+    store.receive_body(&body);
+    store.assert_reports([Report::Stored(1)]);
+    let read_announcements = || Vec::from_iter(store.queue.cache.read_announcements(|_| true));
+    assert_eq!(read_announcements(), []);
+    store.core.lock().announcements.insert(body.id, body.announcement);
+    wait_until(|| read_announcements() == [*body.announcement]);
+    store.assert_serves(&body);
 }

@@ -6,7 +6,7 @@ use super::*;
 use crate::body_index::BLOCK_BYTES;
 
 fn open_cache(directory: &Path) -> BodyCache {
-    let cache = BodyCache::open(directory, CacheLimits::default()).unwrap();
+    let cache = BodyCache::open(directory, CacheLimits::default(), Role::Cache).unwrap();
     BodyCache { configured_capacity_bytes: Some(2 * BLOCK_BYTES), ..cache }
 }
 
@@ -26,7 +26,8 @@ fn store_body(cache: &BodyCache, height: u64, is_own: bool) -> Vec<u64> {
         .store_body(
             &commitment,
             &chunks,
-            is_own.then_some(&announcement),
+            Some(&announcement),
+            is_own,
             BodySource::Publish,
             record_eviction,
         )
@@ -89,26 +90,17 @@ fn prefers_an_own_copy_to_a_newer_cached_one_after_a_crash() {
 }
 
 #[test]
-fn keeps_a_discarded_own_body_and_serves_it_again_if_it_is_intact() {
-    let directory = tempfile::tempdir().unwrap();
-    let (cache, commitment) = (open_cache(directory.path()), build_body(1).0);
-    store_body(&cache, 1, true);
-    assert_eq!(cache.discard_body(commitment.compute_id()), None);
-    assert!(cache.needs_body(&commitment, true));
-    cache.reinstate_body(&commitment).unwrap();
-    assert!(cache.has_body(commitment.compute_id()));
-}
-
-#[test]
 fn repair_of_a_missing_file_keeps_its_published_mark() {
     let directory = tempfile::tempdir().unwrap();
     let (cache, (commitment, chunks)) = (open_cache(directory.path()), build_body(1));
     store_body(&cache, 1, true);
     fs::remove_dir_all(&directory).unwrap();
     cache.restore_directory().unwrap();
-    assert_eq!(cache.remove_missing_entries(), [commitment.compute_id()]);
+    assert_eq!(cache.remove_missing_entries(&[commitment.compute_id()]), [commitment.compute_id()]);
     let announcement = Announcement { commitment, signature: Signature([0; 64]) };
-    cache.store_body(&commitment, &chunks, Some(&announcement), BodySource::Peers, drop).unwrap();
+    cache
+        .store_body(&commitment, &chunks, Some(&announcement), true, BodySource::Peers, drop)
+        .unwrap();
     assert!(cache.is_published(commitment.compute_id()));
 }
 
@@ -166,7 +158,7 @@ fn assumes_room_on_a_file_system_that_reports_no_size() {
 #[test]
 fn reserve_has_the_size_of_the_largest_own_body_or_of_the_pinned_ones() {
     let directory = tempfile::tempdir().unwrap();
-    let cache = BodyCache::open(directory.path(), CacheLimits::default()).unwrap();
+    let cache = BodyCache::open(directory.path(), CacheLimits::default(), Role::Cache).unwrap();
     let update_reserve = || {
         cache.update_reserve();
         cache.reserve.lock().get_len() >> 20

@@ -96,7 +96,7 @@ async fn read_stored_batch(
     Ok(read_from_disk(&api, access, commitment, deadline, read).await?.unwrap_or_default())
 }
 
-/// Verifies every chunk of a stored body, without keeping any. A damaged body is discarded.
+/// Verifies every chunk of a stored body, without keeping any. A damaged body is no longer served.
 pub(super) async fn is_stored_body_intact(
     api: &Api,
     access: Access,
@@ -151,8 +151,8 @@ async fn read_from_disk<T: Send + 'static>(
         }
         tokio::time::sleep(READ_RETRY_DELAY).await;
     } else {
-        warn!(height = commitment.height, %error, "discarding an unreadable stored witness");
-        api.relay.body_queue.discard_body(commitment.compute_id());
+        warn!(height = commitment.height, %error, "suspending an unreadable stored witness");
+        api.relay.body_queue.suspend_body(commitment.compute_id());
     }
     Ok(None)
 }

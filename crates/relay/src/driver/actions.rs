@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use tracing::{debug, info};
+use witness_body_store::DeletionReason;
 use witness_client::types::{RelayEvent, StateChange, WitnessState};
 use witness_commitment::Commitment;
-use witness_protocol::{Action, Blake3Chunks, BlockId, Record};
+use witness_protocol::{Action, Blake3Chunks, BlockId, Record, ReleaseReason};
 use witness_transport::warn_about_peer;
 
 use super::Driver;
@@ -69,9 +70,16 @@ impl Driver {
                 relay.body_queue.queue_write(commitment, chunks);
             }
             Action::LoadChunk { id, index } => relay.body_queue.queue_read(id, index),
-            Action::ReleaseBody(id, _) => relay.body_queue.queue_removal(id),
+            Action::ReleaseBody(id, ReleaseReason::ReadFailed) => relay.body_queue.suspend_body(id),
+            Action::ReleaseBody(id, ReleaseReason::Expired) => {
+                relay.body_queue.queue_removal(id, DeletionReason::Expired)
+            }
+            Action::ReleaseBody(id, ReleaseReason::CommitmentRemoved) => {
+                relay.body_queue.queue_removal(id, DeletionReason::CommitmentRemoved)
+            }
             Action::Ready => {
                 info!("caught up and ready");
+                relay.body_queue.request_file_check();
                 self.ready_at = Some(relay.engine.clock.get_time());
                 relay.waiters.wake_all();
             }

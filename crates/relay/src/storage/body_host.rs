@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use witness_body_store::{BodyHost, WITNESS_LEN_MAX};
+use witness_body_store::{BodyHost, Role, WITNESS_LEN_MAX};
 use witness_commitment::{Commitment, CommitmentId, RawChunk, VerifiedAnnouncement, VerifiedChunk};
 use witness_protocol::Event;
 use witness_protocol::limits::WITNESS_MIB_MAX;
@@ -22,8 +22,12 @@ impl BodyHost for RelayBodyHost {
         self.engine.query_node(|node| node.get_chain_view().finalized_height)
     }
 
-    fn is_archive(&self) -> bool {
-        self.engine.query_node(|node| node.is_archive())
+    fn get_role(&self) -> Role {
+        match self.engine.query_node(|node| node.find_archive_status()) {
+            Some(true) => Role::Archive,
+            Some(false) => Role::Cache,
+            None => Role::Unknown,
+        }
     }
 
     fn is_own_unfinalized(&self, commitment: &Commitment) -> bool {
@@ -51,6 +55,10 @@ impl BodyHost for RelayBodyHost {
 
     fn report_lost_body(&self, id: CommitmentId) {
         self.engine.submit_event(Event::BodyLost(id));
+    }
+
+    fn report_unreadable_body(&self, id: CommitmentId) {
+        self.engine.submit_event(Event::BodyUnreadable(id));
     }
 
     fn report_loaded_chunk(&self, id: CommitmentId, index: u32, mut chunk: Option<RawChunk>) {

@@ -1,9 +1,9 @@
-//! Returns a producer's own witnesses to a commitment store that has lost their commitments.
+//! Returns the stored witnesses to a commitment store that has lost their commitments.
 
 use std::collections::BTreeSet;
 
 use tracing::warn;
-use witness_body_store::BodyCache;
+use witness_body_store::{BodyCache, DeletionReason};
 use witness_commitment::{ChainId, CommitmentId, PublicKey};
 use witness_protocol::{CommitmentKey, Record, StoreRecord, StoredState};
 
@@ -39,11 +39,8 @@ pub(crate) fn restore_own_commitments(
             continue;
         }
         if stored.store.commitments.contains_key(&key) {
-            warn!(
-                height = id.height,
-                "removing a published witness that conflicts with the accepted one"
-            );
-            cache.remove_body(id);
+            warn!(height = id.height, "a published witness conflicts with the accepted one");
+            cache.delete_body(id, DeletionReason::Conflicting);
         } else if !cache.is_published(id) {
             stored.store.candidates.push(announcement);
         } else if !stored.store.equivocations.contains_key(&key) {
@@ -56,6 +53,28 @@ pub(crate) fn restore_own_commitments(
         // A commitment is written before its body, so the store may also have lost other choices.
         stored.apply_record(Record::Store(StoreRecord::DataLost));
         records.push(Record::Store(StoreRecord::DataLost));
+    }
+    records
+}
+
+/// Adds to `stored` the commitment at the end of each file that has none, and returns the records to
+/// persist. A file is written only for an accepted commitment, so of two that conflict, a pin has chosen
+/// the newer one. The core verifies the signatures.
+pub(super) fn restore_file_commitments(stored: &mut StoredState, cache: &BodyCache) -> Vec<Record> {
+    let commitments = stored.store.commitments.values();
+    let known_ids = BTreeSet::from_iter(commitments.map(|it| it.commitment.compute_id()));
+    let mut records = Vec::new();
+    for announcement in cache.read_announcements(|id| !known_ids.contains(id)) {
+        let key = CommitmentKey::from(&announcement.commitment);
+        if !stored.store.commitments.contains_key(&key)
+            && !stored.store.equivocations.contains_key(&key)
+        {
+            stored.apply_record(Record::Store(StoreRecord::Commitment(announcement)));
+            records.push(Record::Store(StoreRecord::Commitment(announcement)));
+        }
+    }
+    if !records.is_empty() {
+        warn!(witness_count = records.len(), "restored commitments from the stored witnesses");
     }
     records
 }

@@ -6,13 +6,16 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result};
 use tracing::warn;
-use witness_body_store::{BodyCache, CacheLimits, measure_bodies};
-use witness_protocol::StoredState;
+use witness_body_store::{BodyCache, CacheLimits, Role, get_store_reserve_path, measure_bodies};
+use witness_protocol::{StoredRosters, StoredState};
 
 use super::database::check_space;
 use super::migration::migrate_reset_files;
 use super::record_store::FILE_NAME;
-use super::recovery::{list_missing_own_ids, reconcile_published_bodies, restore_own_commitments};
+use super::recovery::{
+    list_missing_own_ids, reconcile_published_bodies, restore_file_commitments,
+    restore_own_commitments,
+};
 use super::{KeyConfig, RecordQueue, RecordStore, SigningRecords};
 use crate::config::{Config, ConfigFiles, StorageConfig};
 use crate::data_directory::{format_chain_digest, write_chain_marker};
@@ -37,7 +40,7 @@ impl Storage {
         let has_existed = start_marker.exists()
             || measure_bodies(&body_directory).is_ok_and(|(body_count, _)| body_count > 0);
         let (mut record_store, mut stored) =
-            config.write_with_eviction(&[&config.data_directory], || {
+            config.write_with_eviction(files, &[&config.data_directory], || {
                 RecordStore::open(
                     &config.data_directory,
                     &config.chain_id,
@@ -48,12 +51,19 @@ impl Storage {
         files.check_roster(&stored.rosters)?;
         write_chain_marker(&config.data_directory, &config.chain_id)?;
         let signing_records =
-            config.write_with_eviction(&record_paths, || key_config.open_records())?;
+            config.write_with_eviction(files, &record_paths, || key_config.open_records())?;
         let StorageConfig { disk_cache_mib, retention_blocks, unfinalized_limit_mib, .. } =
             config.storage;
         let limits = CacheLimits { disk_cache_mib, retention_blocks, unfinalized_limit_mib };
-        let mut body_cache = BodyCache::open(&body_directory, limits)
+        let role = files.find_role(&stored.rosters);
+        let mut body_cache = BodyCache::open(&body_directory, limits, role)
             .with_context(|| format!("cannot open {}", body_directory.display()))?;
+        let store_path = config.data_directory.join(FILE_NAME);
+        if !body_cache.is_archive() {
+            // Only a former archive has this file.
+            _ = std::fs::remove_file(get_store_reserve_path(&store_path));
+        }
+        body_cache.store_path = Some(store_path);
         let records = RecordQueue::new(
             stored.store.evidence.keys().copied().fold(stored.store.last_evidence_id, u64::max),
         );
@@ -64,6 +74,9 @@ impl Storage {
         for record in
             restore_own_commitments(&mut stored, &body_cache, &config.chain_id, &signing_records)
         {
+            records.queue_record(record);
+        }
+        for record in restore_file_commitments(&mut stored, &body_cache) {
             records.queue_record(record);
         }
         migrate_reset_files(&config.data_directory, &mut record_store, &mut stored)
@@ -80,12 +93,23 @@ impl Storage {
                  else every peer"
             );
         }
-        body_cache.remove_excess_bodies();
         stored.bodies = body_cache.list_ids();
         let remote_producers = config.signer.iter().flat_map(|signer| &signer.producers);
         let producers = Vec::from_iter(signing_records.keys().chain(remote_producers).copied());
         body_cache.missing_own_ids = list_missing_own_ids(&stored, &body_cache, &producers);
         Ok(Self { record_store, records, body_cache, signing_records, stored })
+    }
+}
+
+impl ConfigFiles {
+    /// Returns what the roster with the highest version says, before any peer is asked.
+    pub(super) fn find_role(&self, stored: &StoredRosters) -> Role {
+        let rosters = self.roster.iter().chain(stored.get_latest().map(AsRef::as_ref));
+        let identity = self.identity_key.get_public_key();
+        match rosters.max_by_key(|it| it.version).and_then(|it| it.find_node(&identity)) {
+            Some(node) if node.is_archive => Role::Archive,
+            _ => Role::Unknown,
+        }
     }
 }
 
@@ -96,8 +120,9 @@ impl Config {
         let check_copy = |path: &Path| {
             let result =
                 check_space(path).with_context(|| format!("cannot rewrite {}", path.display()));
-            result
-                .or_else(|error| if self.can_evict_for(path, &error) { Ok(()) } else { Err(error) })
+            result.or_else(|error| {
+                if self.can_evict_for(files, path, &error) { Ok(()) } else { Err(error) }
+            })
         };
         let stored = RecordStore::check(&self.data_directory).context("data_directory")?;
         let body_directory = self.get_body_directory();

@@ -112,8 +112,14 @@ async fn applies_a_lowered_disk_cache_limit_at_the_start() {
         let node = &mut network[index];
         node.stop().await;
         node.config.storage.disk_cache_mib = Some(limit_mib);
-        node.start().await;
-        let file_count = list_files(&node.get_data_directory().join("bodies")).len();
+        // Only then does the relay know that no roster makes it an archive.
+        node.start_ready().await;
+        let count_files =
+            |node: &TestNode| list_files(&node.get_data_directory().join("bodies")).len();
+        wait_until("the excess is removed", async || count_files(node) <= expected_count).await;
+        node.stop().await;
+        let file_count = count_files(node);
+        node.start_ready().await;
         assert_eq!(file_count, expected_count, "node {index}, disk_cache_mib {limit_mib}");
     }
 }
