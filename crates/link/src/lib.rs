@@ -38,6 +38,7 @@ mod links;
 mod pacer;
 mod padding;
 mod peer;
+mod policer;
 mod timing;
 mod uplink;
 

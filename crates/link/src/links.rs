@@ -282,9 +282,11 @@ impl Links {
         self.downlink.get_reply_clock()
     }
 
-    /// This node's producer has published. It receives no chunks that could correct an old estimate.
+    /// This node's producer has published. It receives no chunks that could correct an old estimate, and
+    /// the last receivers of its previous witness may have been slow ones.
     pub fn record_publish(&mut self) {
         self.downlink.controller.raise_rate(f64::MAX);
+        self.uplink.restart_upload(&mut self.links);
     }
 
     /// Adjusts both rates, once in each period. Returns the peers for which the caller must pass a
@@ -297,7 +299,12 @@ impl Links {
     ) -> Vec<PeerKey> {
         self.downlink.measure_queue(now, is_downloading, &self.links, timing);
         if std::mem::take(&mut self.awaits_samples) {
-            self.uplink.finish_period(now, self.pacer.get_idle_time() > now, &mut self.links);
+            self.uplink.finish_period(
+                now,
+                self.pacer.get_idle_time() > now,
+                &mut self.links,
+                timing,
+            );
         }
         if now < self.next_adjustment_at {
             return Vec::new();

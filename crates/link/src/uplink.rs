@@ -2,11 +2,13 @@
 //!
 //! Those acknowledgements wait for no relay's event loop and use no peer's clock.
 
-use witness_primitives::{PeerMap, SECOND_US, SocketSample, Timestamp};
+use witness_primitives::{PeerMap, SocketSample, Timestamp};
 
 use crate::BULK_LEN_MIN;
 use crate::controller::{Gains, RateController, Signal, Tally};
 use crate::peer::Link;
+use crate::policer::Policer;
+use crate::timing::Timing;
 
 /// A rate below the capacity drains the kernel's queues, in which chunks have no priorities.
 const GAINS: Gains = Gains { congested: 0.9, clear: 1.5 };
@@ -18,8 +20,6 @@ const LOSS_SHARE_MAX: f64 = 0.02;
 const POLICED_PERIOD_COUNT: u32 = 4;
 /// The pacer is busy if the uplink has taken this part of its rate.
 const BUSY_RATE_SHARE: f64 = 0.8;
-/// Finding a policer's rate costs a block about two round trips, so the rate is kept this long.
-const POLICED_RATE_LIFETIME_US: u64 = 20 * SECOND_US;
 
 /// Follows the bytes of one connection until they are acknowledged.
 #[derive(Debug, Default)]
@@ -38,6 +38,9 @@ pub(crate) struct DeliveryMeter {
     is_congested: Option<bool>,
     was_congested: bool,
     has_loss: bool,
+    /// Since the current upload began.
+    upload_delivered_bytes: u64,
+    upload_lost_bytes: u64,
 }
 
 impl DeliveryMeter {
@@ -62,8 +65,7 @@ pub(crate) struct Uplink {
     /// Of bulk frames.
     period_sent_bytes: u64,
     policed_period_count: u32,
-    /// A rate below that of a policer, and when it expires.
-    policed_rate: Option<(f64, Timestamp)>,
+    policer: Option<Policer>,
 }
 
 impl Uplink {
@@ -75,7 +77,7 @@ impl Uplink {
             period_started_at: 0,
             period_sent_bytes: 0,
             policed_period_count: 0,
-            policed_rate: None,
+            policer: None,
         }
     }
 
@@ -84,7 +86,19 @@ impl Uplink {
     }
 
     pub fn get_bytes_per_us(&self) -> f64 {
-        self.controller.get_bytes_per_us().min(self.policed_rate.map_or(f64::MAX, |it| it.0))
+        let limit =
+            self.policer.as_ref().map_or(f64::MAX, |it| it.get_bytes_per_us(self.is_active));
+        self.controller.get_bytes_per_us().min(limit)
+    }
+
+    /// Discards what the current upload has shown, because the next bytes belong to another.
+    pub fn restart_upload(&mut self, links: &mut PeerMap<Link>) {
+        self.controller.raise_rate(f64::MAX);
+        self.policed_period_count = 0;
+        self.policer.iter_mut().for_each(Policer::restart_probe);
+        for meter in links.values_mut().map(|link| &mut link.delivery) {
+            (meter.upload_delivered_bytes, meter.upload_lost_bytes) = (0, 0);
+        }
     }
 
     /// Notes that a chunk has waited for the pacer, and that the rate may exceed the configured one.
@@ -98,6 +112,7 @@ impl Uplink {
             self.period_sent_bytes += len as u64;
             meter.marker.get_or_insert((meter.sent_bytes, now));
             self.is_active = true;
+            self.policer.iter_mut().for_each(|it| it.record_bytes(len as u64, 0));
         }
     }
 
@@ -116,11 +131,13 @@ impl Uplink {
         let len = sampled_bytes.saturating_sub(sample.backlog_bytes + meter.delivered_bytes);
         meter.delivered_bytes += len;
         self.controller.record_delivery(len);
+        self.policer.iter_mut().for_each(|it| it.record_bytes(0, len));
         let lost_len = sample.retransmitted_bytes.saturating_sub(meter.retransmitted_bytes);
         meter.retransmitted_bytes = sample.retransmitted_bytes;
+        meter.upload_delivered_bytes += len;
+        meter.upload_lost_bytes += lost_len;
         // Loss that persists below a policed rate is random, and would lower the rate again and again.
-        meter.has_loss =
-            self.policed_rate.is_none() && lost_len as f64 > LOSS_SHARE_MAX * len as f64;
+        meter.has_loss = self.policer.is_none() && exceeds_loss_share(lost_len, len);
         let is_delivered = meter.delivered_bytes >= offset;
         meter.is_marker_overdue |= !is_delivered && now - sent_at > delay_us_max;
         meter.is_stalled |= meter.is_marker_overdue && len == 0;
@@ -136,7 +153,13 @@ impl Uplink {
         }
     }
 
-    pub fn finish_period(&mut self, now: Timestamp, is_pacing: bool, links: &mut PeerMap<Link>) {
+    pub fn finish_period(
+        &mut self,
+        now: Timestamp,
+        is_pacing: bool,
+        links: &mut PeerMap<Link>,
+        timing: &Timing,
+    ) {
         let (mut tally, mut loss_tally) = (Tally::default(), Tally::default());
         // TCP acknowledges in bursts, once in a round trip.
         let mut span_us = u64::MAX;
@@ -164,19 +187,38 @@ impl Uplink {
         };
         let is_busy =
             sent_bytes as f64 > BUSY_RATE_SHARE * self.get_bytes_per_us() * elapsed_us as f64;
+        let was_active = self.is_active;
         self.is_active &= sent_bytes > 0 || is_pacing || signal != Signal::Clear;
         if !self.is_active {
-            (signal, self.policed_period_count, self.idle_at) = (Signal::Idle, 0, now);
+            (signal, self.idle_at) = (Signal::Idle, now);
             self.controller.clear_history();
+            if was_active {
+                self.restart_upload(links);
+            }
         }
         self.controller.finish_period(now, signal, span_us);
-        self.policed_rate.take_if(|(_, expires_at)| now >= *expires_at);
+        self.policer.take_if(|it| !it.check_evidence(now, has_shared_loss(links), timing));
         self.policed_period_count +=
             u32::from(is_busy && loss_tally.get_signal(QUORUM_MIN) == Signal::Congested);
-        if self.policed_period_count >= POLICED_PERIOD_COUNT {
-            let expires_at = now + POLICED_RATE_LIFETIME_US;
-            self.policed_rate = Some((self.controller.get_bytes_per_us(), expires_at));
+        if self.policed_period_count >= POLICED_PERIOD_COUNT && has_shared_loss(links) {
+            self.policer = Some(Policer::new(now, self.controller.get_bytes_per_us(), timing));
             self.policed_period_count = 0;
         }
     }
+}
+
+fn exceeds_loss_share(lost_len: u64, delivered_len: u64) -> bool {
+    lost_len as f64 > LOSS_SHARE_MAX * delivered_len as f64
+}
+
+/// Returns true if most connections of the current upload have lost bytes. Those that are complete
+/// count too, because the last active ones can be the slow ones.
+fn has_shared_loss(links: &PeerMap<Link>) -> bool {
+    let (mut lossy_count, mut clear_count) = (0, 0);
+    for meter in links.values().filter(|link| link.has_vote()).map(|link| &link.delivery) {
+        let is_lossy = exceeds_loss_share(meter.upload_lost_bytes, meter.upload_delivered_bytes);
+        lossy_count += u32::from(is_lossy);
+        clear_count += u32::from(!is_lossy && meter.upload_delivered_bytes > 0);
+    }
+    lossy_count > clear_count
 }

@@ -190,6 +190,47 @@ fn policed_rate_is_kept_between_blocks_until_it_expires() {
 }
 
 #[test]
+fn rate_of_a_policer_that_has_ended_returns_within_the_next_upload() {
+    let mut fixture = Fixture::new();
+    fixture.run_upload(SECOND_US, PEER_COUNT, PEER_COUNT, Bottleneck::Policer { mbit: 10 });
+    fixture.run_upload(SECOND_US, 0, 0, Bottleneck::RandomLoss);
+    assert!(fixture.get_uplink_mbit() < 150, "{}", fixture.get_uplink_mbit());
+    fixture.run_upload(4 * PERIOD_US, PEER_COUNT, 0, Bottleneck::RandomLoss);
+    assert_eq!(fixture.get_uplink_mbit(), 1000);
+}
+
+#[test]
+fn rate_of_a_policer_that_has_ended_returns_during_an_upload_without_end() {
+    let mut fixture = Fixture::new();
+    fixture.run_upload(2 * SECOND_US, PEER_COUNT, PEER_COUNT, Bottleneck::Policer { mbit: 10 });
+    fixture.run_upload(2 * SECOND_US, PEER_COUNT, 0, Bottleneck::RandomLoss);
+    assert_eq!(fixture.get_uplink_mbit(), 1000);
+}
+
+#[test]
+fn rate_follows_a_policer_that_becomes_faster() {
+    let mut fixture = Fixture::new();
+    for mbit in [10, 50] {
+        fixture.run_upload(SECOND_US, PEER_COUNT, PEER_COUNT, Bottleneck::Policer { mbit });
+        fixture.run_upload(SECOND_US, 0, 0, Bottleneck::RandomLoss);
+    }
+    assert!(fixture.get_uplink_mbit() >= 430, "{}", fixture.get_uplink_mbit());
+}
+
+/// The slow peers are the only active ones once the others are complete, and are still so at the next publish.
+#[test]
+fn lossy_last_receivers_do_not_lower_the_rate_of_the_next_witness() {
+    let (mut fixture, slow_count, bottleneck) =
+        (Fixture::new(), 4, Bottleneck::Policer { mbit: 20 });
+    for _ in 0..5 {
+        fixture.links.record_publish();
+        fixture.run_upload(SECOND_US / 2, PEER_COUNT, slow_count, bottleneck);
+        assert_eq!(fixture.get_uplink_mbit(), 1000);
+        fixture.run_upload(3 * SECOND_US / 2, slow_count, slow_count, bottleneck);
+    }
+}
+
+#[test]
 fn loss_in_a_short_burst_is_not_remembered() {
     let mut fixture = Fixture::new();
     fixture.run_upload(PERIOD_US, PEER_COUNT, PEER_COUNT, Bottleneck::Policer { mbit: 5 });
