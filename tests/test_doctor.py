@@ -214,6 +214,15 @@ def test_slow_link_with_its_declared_rate_passes(network: Network, host: Relay) 
     assert Report(host).list_checks("passed") >= {"downlink", "uplink"}
 
 
+def test_slow_link_passes_although_each_round_starts_with_a_burst(
+    network: Network, host: Relay
+) -> None:
+    host.settings["network.uplink_mbit"] = 5
+    start_members(network)
+    set_link_rates(5, 5, burst="96kb")
+    assert Report(host).list_checks("passed") >= {"downlink", "uplink"}
+
+
 def test_rate_above_that_of_the_members_is_skipped(network: Network, host: Relay) -> None:
     for member in network.relays[:3]:
         member.settings["network.uplink_mbit"] = 10

@@ -39,6 +39,8 @@ const SLOW_START_RTT_COUNT: u32 = 10;
 /// A member gets no more frames than it has answered twice over in a round trip and this time. That
 /// bounds the queue which a new block can meet, at any rate of the link.
 const QUEUE_DURATION: Duration = Duration::from_millis(5);
+/// The window of a member that has just answered one frame.
+const WINDOW_FRAME_COUNT_MIN: usize = 3;
 /// A reply is *late* if it takes this much longer than that queue explains. Either a process has
 /// paused, and a shaper has saved up a burst, or the link has a queue, which also delays the
 /// acknowledgements of replies. In both cases, the replies that follow come faster than the link's rate.
@@ -188,13 +190,19 @@ async fn measure_rate(
         let (round, mut tasks) = (Arc::new(Round::default()), JoinSet::new());
         let (mut rtt_max, mut capacity_mbit) = (Duration::ZERO, 0.0);
         // Even the least windows, of three frames each, are a queue on a slow link.
-        let window_bits = 3.0 * idle_count as f64 * f64::from(len) * 8.0;
+        let frame_bits = f64::from(len) * 8.0;
+        let window_bits = (WINDOW_FRAME_COUNT_MIN * idle_count) as f64 * frame_bits;
         let late_delay =
             LATE_REPLY_DELAY + Duration::from_micros((window_bits / declared_mbit) as u64);
         for flow in flows.extract_if(.., |flow| flow.is_idle) {
             rtt_max = rtt_max.max(flow.session.rtt);
             capacity_mbit += flow.capacity_mbit;
-            tasks.spawn(run_flow(flow, check, len, late_delay, round.clone()));
+            // A shaper's burst is answered at once. The window that this rate earns would overflow
+            // a slow link's queue at the start of every round.
+            let age_max = flow.session.rtt + QUEUE_DURATION;
+            let declared_count = declared_mbit * age_max.as_micros() as f64 / frame_bits;
+            let count_max = WINDOW_FRAME_COUNT_MIN.max((2.0 * declared_count) as usize);
+            tasks.spawn(run_flow(flow, check, len, count_max, late_delay, round.clone()));
         }
         let result = watch_round(&round, relay, rtt_max, declared_mbit, &mut measurement).await;
         round.is_stopped.store(true, Relaxed);
@@ -256,11 +264,12 @@ async fn poll_member(mut flow: Flow) -> Option<Flow> {
     Some(flow)
 }
 
-/// Keeps frames in flight until the round is stopped, and then awaits their replies.
+/// Keeps up to `count_max` frames in flight until the round is stopped, and then awaits their replies.
 async fn run_flow(
     mut flow: Flow,
     check: Check,
     len: u32,
+    count_max: usize,
     late_delay: Duration,
     round: Arc<Round>,
 ) -> Option<Flow> {
@@ -273,7 +282,9 @@ async fn run_flow(
         loop {
             // Two frames for each reply at most, so that no reply waits behind a long write.
             for _ in 0..2 {
-                if send_times.len() <= 2 * reply_times.len() && !round.is_stopped.load(Relaxed) {
+                if send_times.len() < count_max.min(2 * reply_times.len() + 1)
+                    && !round.is_stopped.load(Relaxed)
+                {
                     send_times.push_back(Instant::now());
                     flow.send_frame(&request).await?;
                 }
