@@ -1,5 +1,5 @@
 //! A client with any protocol names, hello or raw bytes, against an endpoint on loopback. A session
-//! is established only with the exact hello.
+//! is established only with the exact hello and the right hint.
 #![no_main]
 
 use std::sync::{Arc, LazyLock};
@@ -10,13 +10,15 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
 use witness_commitment::SecretKey;
 use witness_fuzz::{Edit, apply_edits};
-use witness_transport::{Endpoint, tls};
+use witness_transport::{Endpoint, HintKey, tls};
 
 const PROTOCOLS: [&[u8]; 2] = [b"witness-relay/1/fuzz", b"witness-relay-mismatch"];
 
 #[derive(Arbitrary, Debug)]
 struct Input {
     is_tls: bool,
+    /// The hint is that of the listener, whose seed is 1.
+    is_hint_valid: bool,
     protocol_edits: [Vec<Edit>; 2],
     /// Sent after the TLS handshake, or instead of it.
     bytes: Vec<u8>,
@@ -42,9 +44,12 @@ async fn run_client(
 ) -> std::io::Result<()> {
     stream.set_nodelay(true)?;
     if input.is_tls {
-        let (config, _) = tls::build_configs(&SecretKey::from_bytes([2; 32]), protocols).unwrap();
+        let key = SecretKey::from_bytes([2; 32]);
+        let (config, _) = tls::build_configs(&key, protocols).unwrap();
         let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
-        let server_name = stream.peer_addr()?.ip().into();
+        let listener = SecretKey::from_bytes([input.is_hint_valid.into(); 32]).get_public_key();
+        let server_name =
+            HintKey::new(&key).compute_server_name(&listener, stream.peer_addr()?.ip());
         write_and_close(connector.connect(server_name, &mut stream).await?, &input.bytes).await?;
     } else {
         write_and_close(&mut stream, &input.bytes).await?;
@@ -57,7 +62,8 @@ libfuzzer_sys::fuzz_target!(|input: Input| {
     let edited =
         PROTOCOLS.iter().zip(&input.protocol_edits).map(|(name, edits)| apply_edits(name, edits));
     let protocols: Vec<_> = edited.filter(|name| (1..256).contains(&name.len())).collect();
-    let is_expected = input.is_tls && protocols.iter().any(|name| name == PROTOCOLS[0]);
+    let is_expected =
+        input.is_tls && input.is_hint_valid && protocols.iter().any(|name| name == PROTOCOLS[0]);
     runtime.block_on(async {
         let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let (stream, _) = listener.accept().await.unwrap();

@@ -25,7 +25,7 @@ const UPDATE_INTERVAL_US: u64 = SECOND_US / 4;
 
 /// The allowance that has paid for a handshake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Allowance {
+pub enum Allowance {
     Peer(DialHint),
     Source(Source),
 }
@@ -82,6 +82,18 @@ impl HandshakeLimiter {
             self.total.charge(now, HANDSHAKE_KIB);
             Allowance::Source(source)
         })
+    }
+
+    pub(crate) fn refund_handshake(&mut self, allowance: Allowance) {
+        match allowance {
+            Allowance::Peer(hint) => {
+                self.peers.entry(hint).and_modify(|it| it.refund(HANDSHAKE_KIB));
+            }
+            Allowance::Source(source) => {
+                self.sources.entry(source).and_modify(|it| it.refund(HANDSHAKE_KIB));
+                self.total.refund(HANDSHAKE_KIB);
+            }
+        }
     }
 }
 

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use mio::net::TcpStream;
@@ -54,6 +55,7 @@ impl Connection {
             opener: takeover.opener,
             early_plaintext: takeover.plaintext,
             partial_record: takeover.partial_record,
+            authenticated_at: Instant::now(),
             frame_reader: FrameReader::default(),
             unframed_len: session.excess_len,
         };
@@ -111,6 +113,11 @@ impl Connection {
         let unsent_len =
             self.writer.as_ref().map_or(self.writing_len, |it| it.unsent_ciphertext.len());
         sample.backlog_bytes += (self.send_queue.get_len() + unsent_len) as u64;
+        if let Some(reader) = &self.reader
+            && let Some(duration) = reader.get_unauthenticated_duration(&self.socket)
+        {
+            sample.receive_idle_us = duration.as_micros() as u64;
+        }
         Some(sample)
     }
 

@@ -8,22 +8,16 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::time::timeout;
 use tracing::debug;
 use witness_commitment::PublicKey;
 use witness_os::threads::watch_future;
 use witness_primitives::Timestamp;
 
-use crate::accept::{accept_stream, get_pool_capacity};
-use crate::admission::{Allowance, HandshakeLimiter};
-use crate::dial_hint::DialHint;
 use crate::dial_results::DialResults;
-use crate::endpoint::HANDSHAKE_TIMEOUT;
+use crate::handshake_gate::{GateHost, HandshakeGate, accept_sockets};
 use crate::rate_limited_log::warn_about_peer;
-use crate::socket_pool::{SocketPool, Source};
 use crate::{Connection, Endpoint, HandshakeError, Session};
 
 /// How often the peers' addresses are read from the core, which also learns of them from the network.
@@ -32,11 +26,6 @@ const PEER_POLL_INTERVAL: Duration = Duration::from_secs(5);
 const RESOLVE_INTERVAL: Duration = Duration::from_secs(600);
 /// Between those lookups, so that a roster's names do not overflow the name server's queue.
 const RESOLVE_SPACING: Duration = Duration::from_millis(5);
-
-/// A relay's ClientHello has less than a quarter of this length, and arrives in one segment.
-const CLIENT_HELLO_LEN_MAX: usize = 1536;
-/// Concurrent handshakes that the allowances of sources have paid for.
-const SOURCE_HANDSHAKES_MAX: usize = 128;
 
 /// What a [`Connector`] needs from the process that runs it.
 pub trait ConnectorHost: Send + Sync + 'static {
@@ -70,26 +59,24 @@ pub struct Connector<Host> {
     endpoint: Endpoint,
     host: Host,
     runtime: Handle,
-    limiter: Mutex<HandshakeLimiter>,
-    /// Sockets that have sent nothing yet.
-    silent_sockets: SocketPool<Source>,
-    peer_handshakes: SocketPool<DialHint>,
-    source_handshakes: SocketPool<Source>,
+    gate: HandshakeGate,
+}
+
+impl<Host: ConnectorHost> GateHost for Connector<Host> {
+    fn get_time(&self) -> Timestamp {
+        self.host.get_time()
+    }
+
+    fn list_identities(&self) -> Vec<PublicKey> {
+        self.host.list_known_peers().into_keys().collect()
+    }
 }
 
 impl<Host: ConnectorHost> Connector<Host> {
     /// Tasks run on `runtime`.
     pub fn new(endpoint: Endpoint, host: Host, runtime: Handle) -> Self {
-        Self {
-            dial_results: DialResults::default(),
-            endpoint,
-            host,
-            runtime,
-            limiter: Mutex::default(),
-            silent_sockets: SocketPool::new(get_pool_capacity),
-            peer_handshakes: SocketPool::new(get_pool_capacity),
-            source_handshakes: SocketPool::new(|| SOURCE_HANDSHAKES_MAX.min(get_pool_capacity())),
-        }
+        let gate = HandshakeGate::new(endpoint.hint_key.clone());
+        Self { dial_results: DialResults::default(), endpoint, host, runtime, gate }
     }
 
     /// Binds a listener for [`Self::start_tasks`], on the connector's runtime.
@@ -101,7 +88,9 @@ impl<Host: ConnectorHost> Connector<Host> {
     /// Accepts peers on `listener`, and resolves their names, for as long as the runtime runs.
     pub fn start_tasks(self: &Arc<Self>, listener: Option<TcpListener>) {
         if let Some(listener) = listener {
-            self.runtime.spawn(watch_future(self.clone().accept_peers(listener)));
+            let connector = self.clone();
+            let accept_peer = move |accepted| connector.clone().accept_peer(accepted);
+            self.runtime.spawn(watch_future(accept_sockets(listener, accept_peer)));
         }
         self.runtime.spawn(watch_future(self.clone().refresh_names()));
     }
@@ -157,61 +146,15 @@ impl<Host: ConnectorHost> Connector<Host> {
         }
     }
 
-    /// Gives each known peer its own allowance. A hint costs 0.1 ms, which for a whole roster is
-    /// more than the rest of a start, so this runs only after a shared limit has been reached.
-    fn update_known_peers(&self, now: Timestamp) {
-        let mut limiter = self.limiter.lock();
-        if limiter.is_update_due(now) {
-            let identities = self.host.list_known_peers().into_keys();
-            limiter.set_known_peers(now, identities, |identity| {
-                self.endpoint.hint_key.compute_inbound_hint(identity)
-            });
-        }
-    }
-
-    fn find_allowance(&self, source: Source, hint: Option<DialHint>) -> Option<Allowance> {
-        let now = self.host.get_time();
-        let try_admit = || self.limiter.lock().try_admit(now, source, hint);
-        try_admit().or_else(|| {
-            self.update_known_peers(now);
-            try_admit()
-        })
-    }
-
-    async fn accept_peers(self: Arc<Self>, listener: TcpListener) {
-        loop {
-            let (stream, address) = accept_stream(&listener).await;
-            tokio::spawn(watch_future(self.clone().accept_peer(stream, address)));
-            // The new task takes its slot first, which closes a socket if the pool is full.
-            tokio::task::yield_now().await;
-        }
-    }
-
-    async fn accept_peer(self: Arc<Self>, stream: TcpStream, address: SocketAddr) {
-        let source = Source::from(address.ip());
-        let peek = timeout(HANDSHAKE_TIMEOUT, peek_hint(&stream));
-        let Some(Ok(Ok(hint))) = self.silent_sockets.run_in_slot(source, peek).await else {
-            return;
-        };
-        let allowance = self.find_allowance(source, hint);
-        let handshake = Box::pin(self.endpoint.accept(stream));
-        let session = match allowance {
-            Some(Allowance::Peer(hint)) => self.peer_handshakes.run_in_slot(hint, handshake).await,
-            Some(Allowance::Source(source)) => {
-                let session = self.source_handshakes.run_in_slot(source, handshake).await;
-                if session.is_none() {
-                    self.update_known_peers(self.host.get_time());
-                }
-                session
-            }
-            None => None,
-        };
-        if let Some(session) = session
+    async fn accept_peer(self: Arc<Self>, accepted: (TcpStream, SocketAddr)) {
+        let (address, handshake) = (accepted.1, |stream| self.endpoint.accept(stream));
+        if let Some((session, _)) = self.gate.run_handshake(&*self, accepted, handshake).await
             && let Err(error) = self.hand_over_session(session, false).await
         {
             // Without the ephemeral port, the log recognizes a repeat.
             let identity = match error {
-                HandshakeError::Mismatch { identity, .. } => Some(identity),
+                HandshakeError::Mismatch { identity, .. }
+                | HandshakeError::Misdirected { identity } => Some(identity),
                 _ => None,
             };
             self.log_handshake_error(identity, &address.ip().to_string(), &error);
@@ -246,58 +189,5 @@ impl<Host: ConnectorHost> Connector<Host> {
         } else {
             debug!(peer = format_remote(), %error, "no connection");
         }
-    }
-}
-
-/// Waits for the first bytes on `stream`, and leaves them there for the handshake.
-async fn peek_hint(stream: &TcpStream) -> io::Result<Option<DialHint>> {
-    let mut bytes = [0; CLIENT_HELLO_LEN_MAX];
-    match stream.peek(&mut bytes).await? {
-        // A health check that only connects uses no allowance.
-        0 => Err(io::ErrorKind::UnexpectedEof.into()),
-        len => Ok(DialHint::parse_client_hello(&bytes[..len])),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::atomic::{AtomicUsize, Ordering};
-
-    use witness_commitment::SecretKey;
-
-    use super::*;
-
-    /// Knows one peer, and counts how often it is asked. Its clock stands still.
-    struct Host(PublicKey, AtomicUsize);
-
-    impl ConnectorHost for Host {
-        fn get_time(&self) -> Timestamp {
-            0
-        }
-
-        fn list_known_peers(&self) -> BTreeMap<PublicKey, Option<String>> {
-            self.1.fetch_add(1, Ordering::Relaxed);
-            [(self.0, None)].into()
-        }
-
-        async fn add_connection(&self, _: Box<Connection>, _: PublicKey, _: bool) {}
-
-        fn report_failed_dial(&self, _: PublicKey) {}
-    }
-
-    #[tokio::test]
-    async fn computes_hints_only_when_a_shared_allowance_is_exhausted() {
-        let [key, peer_key] = [1, 2].map(|byte| SecretKey::from_bytes([byte; 32]));
-        let endpoint = Endpoint::new(&key, 1, &"test".parse().unwrap(), None).unwrap();
-        let hint = endpoint.hint_key.compute_inbound_hint(&peer_key.get_public_key());
-        let host = Host(peer_key.get_public_key(), AtomicUsize::new(0));
-        let connector = Connector::new(endpoint, host, Handle::current());
-        let source = Source([192, 0, 2, 1].into());
-        let dial = |hint| {
-            (connector.find_allowance(source, hint), connector.host.1.load(Ordering::Relaxed))
-        };
-        (0..63).for_each(|_| assert_eq!(dial(hint), (Some(Allowance::Source(source)), 0)));
-        assert_eq!(dial(hint), (hint.map(Allowance::Peer), 1));
-        (0..64).for_each(|_| assert_eq!(dial(None), (None, 1)));
     }
 }

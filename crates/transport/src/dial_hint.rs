@@ -1,7 +1,10 @@
 //! The server name with which a dialer identifies itself before a handshake costs anything.
 //!
 //! A hint is derived from the Diffie-Hellman secret of two identities, so no third node can compute
-//! it or learn an identity from it. It only selects the allowance that pays for the handshake.
+//! it or learn an identity from it. It selects the allowance that pays for the handshake. The
+//! dialer signs it with the handshake, so it also proves for which listener the dial was meant.
+
+use std::net::IpAddr;
 
 use ed25519_dalek::{SigningKey, VerifyingKey};
 use rustls::pki_types::ServerName;
@@ -16,16 +19,23 @@ const NAME_SUFFIX: &str = ".invalid";
 pub struct DialHint(pub(crate) [u8; 16]);
 
 /// Computes the hints between one identity and its peers, in about 50 µs each.
-pub(crate) struct HintKey(SigningKey);
+#[derive(Clone)]
+pub struct HintKey(SigningKey);
 
 impl HintKey {
-    pub(crate) fn new(identity_key: &SecretKey) -> Self {
+    pub fn new(identity_key: &SecretKey) -> Self {
         Self(SigningKey::from_bytes(&identity_key.to_bytes()))
     }
 
     /// Returns the hint for a dial of `peer`, or `None` if that is not a point on the curve.
-    pub(crate) fn compute_outbound_hint(&self, peer: &PublicKey) -> Option<DialHint> {
+    fn compute_outbound_hint(&self, peer: &PublicKey) -> Option<DialHint> {
         self.compute_hint(peer, &peer.0)
+    }
+
+    /// Returns the server name for a dial of `peer` at `address`. Without a hint it is the IP
+    /// address, which omits the SNI extension.
+    pub fn compute_server_name(&self, peer: &PublicKey, address: IpAddr) -> ServerName<'static> {
+        self.compute_outbound_hint(peer).map_or(address.into(), DialHint::to_server_name)
     }
 
     /// Returns the hint that `peer` sends when it dials this identity.
@@ -42,7 +52,7 @@ impl HintKey {
 }
 
 impl DialHint {
-    pub(crate) fn to_server_name(self) -> ServerName<'static> {
+    fn to_server_name(self) -> ServerName<'static> {
         (hex::encode(self.0) + NAME_SUFFIX).try_into().expect("a hint is a valid DNS name")
     }
 
@@ -51,9 +61,11 @@ impl DialHint {
         let mut acceptor = Acceptor::default();
         acceptor.read_tls(&mut bytes).ok()?;
         let accepted = acceptor.accept().ok()??;
-        let client_hello = accepted.client_hello();
-        let digits = client_hello.server_name()?.strip_suffix(NAME_SUFFIX)?;
-        hex::FromHex::from_hex(digits).ok().map(Self)
+        Self::parse_server_name(accepted.client_hello().server_name()?)
+    }
+
+    pub(crate) fn parse_server_name(name: &str) -> Option<Self> {
+        hex::FromHex::from_hex(name.strip_suffix(NAME_SUFFIX)?).ok().map(Self)
     }
 }
 

@@ -60,6 +60,13 @@ pub enum HandshakeError {
          identity_key_file"
     )]
     OwnIdentity,
+    /// The dialer's server name is not its hint for this node.
+    #[error(
+        "the dial of {identity} was not meant for this node: another node's address leads here, or \
+         the dial was forwarded"
+    )]
+    #[allow(missing_docs, reason = "the message describes the field")]
+    Misdirected { identity: PublicKey },
     /// The hellos differ.
     #[error(
         "peer {identity} has another protocol version or chain_id: its hello is {remote:?}, \
@@ -249,23 +256,18 @@ impl Endpoint {
         let connect = self.connect_socket(address, uses_small_segments);
         let stream = timeout(CONNECT_TIMEOUT, connect).await;
         let stream = stream.map_err(|_| HandshakeError::Timeout("the TCP connect"))??;
-        let hint = self.hint_key.compute_outbound_hint(&expected);
-        // An IP address as the server name omits the SNI extension.
-        let server_name = hint.map_or(address.ip().into(), DialHint::to_server_name);
-        let handshake = connector.connect(server_name, limit_stream(stream));
-        let session = match self.complete_handshake(handshake, kind == DialKind::Query).await {
-            Err(HandshakeError::Mismatch { identity, local, remote }) if local == remote => {
-                return Err(match identity == expected {
-                    true => HandshakeError::QueriesUnsupported,
-                    false => HandshakeError::UnexpectedIdentity { expected, actual: identity },
-                });
+        let server_name = self.hint_key.compute_server_name(&expected, address.ip());
+        let handshake = connector.connect(server_name, expected, limit_stream(stream));
+        let result = self.complete_handshake(handshake, kind == DialKind::Query).await;
+        result.map_err(|error| match error {
+            HandshakeError::Mismatch { local, remote, .. } if local == remote => {
+                HandshakeError::QueriesUnsupported
             }
-            result => result?,
-        };
-        if session.identity != expected {
-            return Err(HandshakeError::UnexpectedIdentity { expected, actual: session.identity });
-        }
-        Ok(session)
+            HandshakeError::UnexpectedIdentity { actual, .. } if actual == self.identity => {
+                HandshakeError::OwnIdentity
+            }
+            error => error,
+        })
     }
 
     /// Performs the handshake on an accepted stream. The caller decides whether to admit the identity.
@@ -278,7 +280,10 @@ impl Endpoint {
         handshake: impl Future<Output = io::Result<S>>,
         is_query_dial: bool,
     ) -> Result<Session, HandshakeError> {
-        let steps = async { self.check_peer(handshake.await?.into(), is_query_dial).await };
+        let steps = async {
+            let stream = handshake.await.map_err(tls::convert_error)?;
+            self.check_peer(stream.into(), is_query_dial).await
+        };
         let result = timeout(HANDSHAKE_TIMEOUT, steps).await;
         result.map_err(|_| HandshakeError::Timeout("the TLS handshake"))?
     }
@@ -288,9 +293,7 @@ impl Endpoint {
         mut stream: TlsStream<LimitedStream>,
         is_query_dial: bool,
     ) -> Result<Session, HandshakeError> {
-        let excess_len = remove_limit(stream.get_mut().0);
-        let (socket, tls_state) = stream.get_ref();
-        let socket: &TcpStream = socket.writer().as_ref();
+        let tls_state = stream.get_ref().1;
         let identity = tls::get_peer_identity(tls_state).map_err(io::Error::other)?;
         if identity == self.identity {
             return Err(HandshakeError::OwnIdentity);
@@ -307,6 +310,14 @@ impl Endpoint {
             let remote = String::from_utf8_lossy(&remote).into_owned();
             return Err(HandshakeError::Mismatch { identity, local: self.hello.clone(), remote });
         }
+        if let TlsStream::Server(stream) = &stream {
+            let hint = stream.get_ref().1.server_name().and_then(DialHint::parse_server_name);
+            if hint.is_none() || hint != self.hint_key.compute_inbound_hint(&identity) {
+                return Err(HandshakeError::Misdirected { identity });
+            }
+        }
+        let excess_len = remove_limit(stream.get_mut().0);
+        let socket: &TcpStream = stream.get_ref().0.writer().as_ref();
         // Unlike a timer around the handshake, it excludes the time that a process waits for a core.
         let rtt = Duration::from_micros(get_tcp_info(socket)?.tcpi_rtt.into());
         let address = socket.peer_addr()?;

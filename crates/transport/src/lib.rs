@@ -13,7 +13,7 @@
 //!
 //! # Limits before authentication
 //!
-//! A [`Connector`] rate-limits inbound handshakes. Each known peer has an allowance of its own, and
+//! A [`HandshakeGate`] rate-limits inbound handshakes. Each known peer has an allowance of its own, and
 //! all other clients are limited per [`Source`] and in total. Sockets that have not authenticated
 //! occupy a [`SocketPool`], which closes the oldest socket of the client that has the most.
 //!
@@ -40,6 +40,7 @@ mod dial_hint;
 mod dial_results;
 mod endpoint;
 mod frame;
+mod handshake_gate;
 mod limited_stream;
 mod monitor;
 mod rate_limited_log;
@@ -55,13 +56,15 @@ pub mod tls;
 mod writer;
 
 pub use accept::{accept_stream, check_file_limit, check_soft_file_limit, get_pool_capacity};
+pub use admission::Allowance;
 pub use connection::Connection;
 pub use connector::{Connector, ConnectorHost};
-pub use dial_hint::DialHint;
+pub use dial_hint::{DialHint, HintKey};
 pub use dial_results::DialResults;
 pub use endpoint::{Endpoint, HandshakeError};
 pub use frame::{Frame, FrameReader};
-pub use limited_stream::{LimitedReader, LimitedStream};
+pub use handshake_gate::{GateHost, HandshakeGate, accept_sockets};
+pub use limited_stream::{LimitedReader, LimitedStream, limit_stream, remove_limit};
 pub use rate_limited_log::warn_about_peer;
 pub use reader::{FinishedRead, READ_CALL_BYTES_MAX, ReadJob, ReadOutput};
 pub use session::Session;

@@ -1,7 +1,7 @@
-//! A TCP stream that limits the bytes of a handshake, whose sender has no budget yet, and keeps what
-//! the record layer needs afterwards.
+//! A TCP stream that counts and limits the bytes whose sender has no budget in the core, and keeps
+//! what the record layer needs after the handshake.
 //!
-//! rustls alone accepts 64 KiB for each handshake message.
+//! rustls alone accepts 64 KiB for each handshake message, and any padding.
 
 use std::io;
 use std::pin::Pin;
@@ -18,7 +18,7 @@ use crate::takeover::SecretLog;
 /// The handshake also reads the first record that follows it, and up to 4 KiB more.
 const HANDSHAKE_BYTES_MAX: u64 = 24 << 10;
 /// A relay's own handshake messages have less than half of this length.
-const USUAL_HANDSHAKE_BYTES: u64 = 2 << 10;
+const USUAL_HANDSHAKE_BYTES: usize = 2 << 10;
 
 /// Reads find the end of the stream at the limit.
 pub type LimitedStream = Join<LimitedReader, OwnedWriteHalf>;
@@ -27,6 +27,8 @@ pub type LimitedStream = Join<LimitedReader, OwnedWriteHalf>;
 #[derive(Debug)]
 pub struct LimitedReader {
     socket: Take<OwnedReadHalf>,
+    /// The bytes read since the last [`take_read_len`].
+    read_len: usize,
     /// The bytes read so far of an incomplete TLS record, which rustls does not give back.
     partial_record: Vec<u8>,
     pub(crate) secret_log: Arc<SecretLog>,
@@ -40,6 +42,7 @@ impl AsyncRead for LimitedReader {
     ) -> Poll<io::Result<()>> {
         let start = buffer.filled().len();
         ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
+        self.read_len += buffer.filled().len() - start;
         let record = &mut self.partial_record;
         record.extend_from_slice(&buffer.filled()[start..]);
         let mut rest = &record[..];
@@ -49,18 +52,26 @@ impl AsyncRead for LimitedReader {
     }
 }
 
-pub(crate) fn limit_stream(socket: TcpStream) -> LimitedStream {
+/// Limits the bytes that can be read from `socket` to those of a handshake.
+pub fn limit_stream(socket: TcpStream) -> LimitedStream {
     let (reader, writer) = socket.into_split();
     let socket = reader.take(HANDSHAKE_BYTES_MAX);
-    join(LimitedReader { socket, partial_record: Vec::new(), secret_log: Arc::default() }, writer)
+    let secret_log = Arc::default();
+    join(LimitedReader { socket, read_len: 0, partial_record: Vec::new(), secret_log }, writer)
 }
 
 /// Returns the bytes that were read beyond a usual handshake.
-pub(crate) fn remove_limit(stream: &mut LimitedStream) -> usize {
-    let socket = &mut stream.reader_mut().socket;
-    let read_len = HANDSHAKE_BYTES_MAX - socket.limit();
-    socket.set_limit(u64::MAX);
-    read_len.saturating_sub(USUAL_HANDSHAKE_BYTES) as usize
+pub fn remove_limit(stream: &mut LimitedStream) -> usize {
+    set_limit(stream, u64::MAX);
+    take_read_len(stream).saturating_sub(USUAL_HANDSHAKE_BYTES)
+}
+
+pub(crate) fn set_limit(stream: &mut LimitedStream, len: u64) {
+    stream.reader_mut().socket.set_limit(len);
+}
+
+pub(crate) fn take_read_len(stream: &mut LimitedStream) -> usize {
+    std::mem::take(&mut stream.reader_mut().read_len)
 }
 
 /// Returns the socket, and the start of the record that it continues.

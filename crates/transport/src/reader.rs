@@ -3,12 +3,13 @@
 use std::cell::RefCell;
 use std::io::{self, ErrorKind, Read};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use mio::net::TcpStream;
 use witness_wire::{FRAME_LEN_MAX, FRAME_PREFIX_LEN, RECORD_OVERHEAD_LEN};
 
 use crate::frame::{Frame, FrameReader};
-use crate::record::{RECORD_LEN_MAX, RecordOpener, get_plaintext_len, get_record_len};
+use crate::record::{HEADER_LEN, RECORD_LEN_MAX, RecordOpener, get_plaintext_len, get_record_len};
 
 /// The most that one system call reads: four chunk frames and a partial one, within the L2 cache.
 pub const READ_CALL_BYTES_MAX: usize = 320 << 10;
@@ -31,6 +32,8 @@ pub(crate) struct Reader {
     pub(crate) early_plaintext: Vec<u8>,
     /// The start of the next record.
     pub(crate) partial_record: Vec<u8>,
+    /// When the last record was authenticated, or the handshake ended.
+    pub(crate) authenticated_at: Instant,
     pub(crate) frame_reader: FrameReader,
     /// Bytes read from the socket that no complete frame accounts for.
     pub(crate) unframed_len: usize,
@@ -88,6 +91,15 @@ impl ReadJob {
 }
 
 impl Reader {
+    /// Returns the time since the last authenticated record, if the bytes that have arrived since
+    /// then complete no other. Anyone on the path can have sent those.
+    pub(crate) fn get_unauthenticated_duration(&self, socket: &TcpStream) -> Option<Duration> {
+        let partial_len = Some(self.partial_record.len()).filter(|len| *len > 0)?;
+        let record_len = get_record_len(&self.partial_record).unwrap_or(HEADER_LEN);
+        let unread_len = rustix::io::ioctl_fionread(socket).ok()? as usize;
+        (partial_len + unread_len < record_len).then(|| self.authenticated_at.elapsed())
+    }
+
     /// Returns the bytes read, which are fewer than `len_max` only if the socket is empty.
     fn read_frames(
         &mut self,
@@ -132,6 +144,9 @@ impl Reader {
                 let plaintext_len = get_plaintext_len(record_len)?;
                 let Some(record) = input.split_off(..record_len) else { break };
                 self.add_record(record, plaintext_len, frames)?;
+            }
+            if input.len() < start + read_len {
+                self.authenticated_at = Instant::now();
             }
             input.clone_into(&mut self.partial_record);
             Ok(read_len)

@@ -9,9 +9,16 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_rustls::TlsStream;
 use witness_commitment::{PublicKey, RawChunk};
 use witness_os::buffer_pool::Buffer;
-use witness_wire::{FRAME_PREFIX_LEN, Message, decode_frame_len, decode_message, encode_message};
+use witness_wire::{
+    FRAME_LEN_MAX, FRAME_PREFIX_LEN, Message, decode_frame_len, decode_message, encode_message,
+};
 
-use crate::LimitedStream;
+use crate::limited_stream::{LimitedStream, set_limit, take_read_len};
+use crate::record::RECORD_LEN_MAX;
+
+/// The bytes on the wire that [`Session::receive_message`] reads at most: the longest frame, its
+/// records' overhead, and the rest of its last record.
+const MESSAGE_WIRE_BYTES_MAX: usize = FRAME_LEN_MAX + FRAME_LEN_MAX / 128 + RECORD_LEN_MAX;
 
 /// A connection whose peer has proved its identity and has the same protocol version and chain ID.
 #[derive(Debug)]
@@ -41,8 +48,15 @@ impl Session {
         self.stream.flush().await
     }
 
-    /// Reads the next message. Cancelling the call can lose part of a frame.
+    /// Returns the bytes that were read from the socket since the handshake or the last call.
+    pub fn take_read_len(&mut self) -> usize {
+        take_read_len(self.stream.get_mut().0)
+    }
+
+    /// Reads the next message. Cancelling the call can lose part of a frame. Until the next call,
+    /// `stream` ends after the bytes that one message can need, so padding cannot prolong a read.
     pub async fn receive_message(&mut self) -> io::Result<Message<RawChunk>> {
+        set_limit(self.stream.get_mut().0, MESSAGE_WIRE_BYTES_MAX as u64);
         let to_io_error = |error| io::Error::new(io::ErrorKind::InvalidData, error);
         let mut prefix = [0; FRAME_PREFIX_LEN];
         self.stream.read_exact(&mut prefix).await?;

@@ -8,9 +8,11 @@ use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, KeyLog, ServerConfig};
 use tokio::net::TcpStream;
 use tokio_rustls::{Accept, Connect, TlsStream};
+use witness_commitment::PublicKey;
 
 use crate::limited_stream::{LimitedStream, unwrap_socket};
 use crate::record::{RecordOpener, RecordSealer, TrafficKey, TrafficSecret, create_record_layer};
+use crate::tls::require_identity;
 
 /// The traffic secrets of one connection. rustls exports only the keys that it derived from them,
 /// from which no key update can be computed.
@@ -42,9 +44,11 @@ impl TlsConnector {
     pub(crate) fn connect(
         &self,
         server_name: ServerName<'static>,
+        expected: PublicKey,
         stream: LimitedStream,
     ) -> Connect<LimitedStream> {
         let mut config = self.0.clone();
+        require_identity(&mut config, expected);
         config.key_log = stream.reader().secret_log.clone();
         config.enable_secret_extraction = true;
         tokio_rustls::TlsConnector::from(Arc::new(config)).connect(server_name, stream)

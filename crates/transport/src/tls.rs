@@ -1,8 +1,9 @@
 //! TLS 1.3 configurations that authenticate both sides by raw Ed25519 public keys (RFC 7250).
 //!
-//! The handshake only proves that the peer holds the secret key of the identity that it presents.
-//! The dialer compares that identity with the one it dialed, and the core admits inbound ones.
+//! The handshake proves that the peer holds the secret key of the identity that it presents. A dialer
+//! compares that identity with the one it dialed before it presents its own. The core admits inbound ones.
 
+use std::io;
 use std::sync::Arc;
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
@@ -17,9 +18,11 @@ use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
 use rustls::sign::CertifiedKey;
 use rustls::{
     CertificateError, ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error,
-    PeerIncompatible, ServerConfig, SignatureScheme,
+    OtherError, PeerIncompatible, ServerConfig, SignatureScheme,
 };
 use witness_commitment::{PublicKey, SecretKey};
+
+use crate::HandshakeError;
 
 /// The DER encoding of an Ed25519 `SubjectPublicKeyInfo` up to the key (RFC 8410, section 4).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -41,7 +44,10 @@ pub fn build_configs(
         kx_groups: vec![kx_group::X25519],
         ..aws_lc_rs::default_provider()
     });
-    let verifier = Arc::new(IdentityVerifier(provider.signature_verification_algorithms));
+    let verifier = Arc::new(IdentityVerifier {
+        algorithms: provider.signature_verification_algorithms,
+        expected: None,
+    });
     let secret_key_der =
         PrivatePkcs8KeyDer::from([SECRET_KEY_PREFIX, &identity_key.to_bytes()].concat());
     let public_key_der = [PUBLIC_KEY_PREFIX, &identity_key.get_public_key().0].concat();
@@ -70,6 +76,24 @@ pub fn build_configs(
     Ok((client, server))
 }
 
+/// Makes the handshakes of `client` fail, before it authenticates, unless the listener proves the
+/// identity `expected`. Otherwise whoever answers could forward the dial to another listener.
+pub fn require_identity(client: &mut ClientConfig, expected: PublicKey) {
+    let algorithms = client.crypto_provider().signature_verification_algorithms;
+    let verifier = IdentityVerifier { algorithms, expected: Some(expected) };
+    client.dangerous().set_certificate_verifier(Arc::new(verifier));
+}
+
+/// Converts the error of a handshake, which may be that of [`require_identity`].
+pub fn convert_error(error: io::Error) -> HandshakeError {
+    if let Some(Error::Other(OtherError(cause))) = error.get_ref().and_then(|it| it.downcast_ref())
+        && let Some(&HandshakeError::UnexpectedIdentity { expected, actual }) = cause.downcast_ref()
+    {
+        return HandshakeError::UnexpectedIdentity { expected, actual };
+    }
+    error.into()
+}
+
 /// Returns the identity that the peer proved in a completed handshake.
 pub fn get_peer_identity(state: &CommonState) -> Result<PublicKey, Error> {
     let public_key_der = state.peer_certificates().and_then(<[_]>::first);
@@ -81,9 +105,12 @@ fn parse_identity(public_key_der: &[u8]) -> Result<PublicKey, Error> {
     key.map(PublicKey).ok_or(CertificateError::BadEncoding.into())
 }
 
-/// Accepts any Ed25519 key that has signed the handshake transcript.
+/// Accepts an Ed25519 key that has signed the handshake transcript: `expected`, or any without that.
 #[derive(Debug)]
-struct IdentityVerifier(WebPkiSupportedAlgorithms);
+struct IdentityVerifier {
+    algorithms: WebPkiSupportedAlgorithms,
+    expected: Option<PublicKey>,
+}
 
 /// Implements the methods that the two verifier traits have in common.
 macro_rules! implement_signature_checks {
@@ -104,7 +131,17 @@ macro_rules! implement_signature_checks {
             signature: &DigitallySignedStruct,
         ) -> Result<HandshakeSignatureValid, Error> {
             let public_key = public_key_der.as_ref().into();
-            verify_tls13_signature_with_raw_key(message, &public_key, signature, &self.0)
+            let algorithms = &self.algorithms;
+            let valid =
+                verify_tls13_signature_with_raw_key(message, &public_key, signature, algorithms)?;
+            // After the signature, so that the error names only an identity that was proved.
+            match (self.expected, parse_identity(public_key_der)?) {
+                (Some(expected), actual) if actual != expected => {
+                    let cause = HandshakeError::UnexpectedIdentity { expected, actual };
+                    Err(Error::Other(OtherError(Arc::new(cause))))
+                }
+                _ => Ok(valid),
+            }
         }
 
         fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {

@@ -91,18 +91,22 @@ pub(super) async fn serve_probe(
 
     let mut activity = ActivityDetector::default();
     for index in 0.. {
-        let (received_len, requested_len) = match session.receive_message().await? {
-            Message::Padding { len } => (len, 0),
-            Message::PaddingRequest(len) => (0, len.min(CHUNK_LEN as u32)),
+        let requested_len = match session.receive_message().await? {
+            Message::Padding { .. } => 0,
+            Message::PaddingRequest(len) => len.min(CHUNK_LEN as u32),
             _ => return Err(io::Error::other("expected Padding or PaddingRequest")),
         };
+        // Trailing bytes and TLS padding load the link like a `Padding` frame.
+        let received_len = session.take_read_len() as u32;
         let (counters, status) = relay.engine.query_node(|it| (it.get_counters(), it.get_status()));
         let is_allowed =
             activity.check_idle(&counters, status.tip_height) || index < IMMEDIATE_FRAME_COUNT;
         let len = received_len.max(if is_allowed { requested_len } else { 0 });
-        let duration_ns = u64::from(len.max(CHARGED_LEN_MIN)) * 8000 / uplink_mbit;
-        let factor = if is_allowed || received_len == 0 { 1 } else { BUSY_CHARGE_FACTOR };
-        let (now, cost_us) = (relay.engine.clock.get_time(), (factor * duration_ns).div_ceil(1000));
+        let get_duration_ns = |len: u64| len.max(CHARGED_LEN_MIN.into()) * 8000 / uplink_mbit;
+        let duration_ns = get_duration_ns(len.into());
+        let factor = if is_allowed { 1 } else { BUSY_CHARGE_FACTOR };
+        let cost_us = get_duration_ns(factor * u64::from(len)).div_ceil(1000);
+        let now = relay.engine.clock.get_time();
         if index >= IMMEDIATE_FRAME_COUNT
             && !limiter.lock().try_charge(now, session.identity, cost_us)
         {

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::{Either, select, select_ok};
 use parking_lot::Mutex;
 use tokio::net::{TcpStream, lookup_host};
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -18,7 +19,7 @@ use witness_commitment::{
     Announcement, ChainId, Commitment, PublicKey, SecretKey, VerifiedAnnouncement,
 };
 use witness_protocol::{BlockId, CommitmentKey};
-use witness_transport::tls::get_peer_identity;
+use witness_transport::{HandshakeError, HintKey, tls};
 
 use super::protocol::{Call, Reply, Request, build_tls, read_message, write_message};
 use crate::config::RemoteSignerConfig;
@@ -27,6 +28,8 @@ use crate::storage::SignError;
 
 /// One is free for a signature while the other is being probed.
 const IDLE_CONNECTION_COUNT: usize = 2;
+/// Within the allowance of handshakes that a signer gives each of its relays.
+const CONCURRENT_DIALS_MAX: usize = 4;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// After this, an open connection counts as broken, and the call is repeated on a new one.
@@ -40,6 +43,8 @@ pub(crate) struct SignerClient {
     config: RemoteSignerConfig,
     chain_id: ChainId,
     connector: TlsConnector,
+    hint_key: HintKey,
+    dial_slots: Semaphore,
     /// The result of the latest lookup of the signer's host name.
     addresses: Arc<Mutex<Vec<SocketAddr>>>,
     /// The one that has been idle longest comes first.
@@ -65,10 +70,14 @@ impl SignerClient {
         identity_key: &SecretKey,
         chain_id: &ChainId,
     ) -> Result<Self> {
+        let mut tls_config = build_tls(identity_key)?.0;
+        tls::require_identity(&mut tls_config, config.address.identity);
         Ok(Self {
             config: config.clone(),
             chain_id: chain_id.clone(),
-            connector: build_tls(identity_key)?.0,
+            connector: Arc::new(tls_config).into(),
+            hint_key: HintKey::new(identity_key),
+            dial_slots: Semaphore::new(CONCURRENT_DIALS_MAX),
             addresses: Arc::default(),
             idle_connections: Mutex::default(),
             signed_blocks: Mutex::default(),
@@ -261,6 +270,7 @@ impl SignerClient {
 
     /// Dials the known addresses while the name is resolved again.
     async fn dial_signer(&self) -> Result<Connection> {
+        let _slot = self.dial_slots.acquire().await?;
         let known = self.addresses.lock().clone();
         let (host, addresses) = (self.config.address.address.clone(), self.addresses.clone());
         // A task of its own: a lookup that outlasts this dial still serves the next one.
@@ -297,11 +307,15 @@ impl SignerClient {
     async fn dial_address(&self, address: SocketAddr) -> Result<Connection> {
         let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
-        let connection = self.connector.connect(address.ip().into(), stream).await?;
-        let (actual, expected) =
-            (get_peer_identity(connection.get_ref().1)?, self.config.address.identity);
-        ensure!(actual == expected, "it has the identity {actual}: expected {expected}");
-        Ok(connection)
+        let server_name =
+            self.hint_key.compute_server_name(&self.config.address.identity, address.ip());
+        let result = self.connector.connect(server_name, stream).await;
+        result.map_err(|error| match tls::convert_error(error) {
+            HandshakeError::UnexpectedIdentity { expected, actual } => {
+                anyhow!("it has the identity {actual}: expected {expected}")
+            }
+            error => error.into(),
+        })
     }
 
     fn describe_error(&self, error: &anyhow::Error) -> String {

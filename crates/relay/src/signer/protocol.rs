@@ -5,10 +5,11 @@
 use std::io;
 use std::sync::Arc;
 
+use rustls::ClientConfig;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::TlsAcceptor;
 use witness_commitment::{ChainId, Commitment, Hash, PublicKey, SecretKey, Signature};
 use witness_protocol::BlockId;
 use witness_transport::tls;
@@ -73,9 +74,9 @@ pub(super) enum Reply {
 }
 
 /// Both sides prove their identity key, as peers do.
-pub(super) fn build_tls(identity_key: &SecretKey) -> anyhow::Result<(TlsConnector, TlsAcceptor)> {
+pub(super) fn build_tls(identity_key: &SecretKey) -> anyhow::Result<(ClientConfig, TlsAcceptor)> {
     let (client, server) = tls::build_configs(identity_key, vec![ALPN_PROTOCOL.to_vec()])?;
-    Ok((Arc::new(client).into(), Arc::new(server).into()))
+    Ok((client, Arc::new(server).into()))
 }
 
 pub(super) async fn write_message(

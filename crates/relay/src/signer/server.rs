@@ -1,5 +1,6 @@
 //! The signer process. It owns producer keys and their signing records, for several relays.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,14 +12,18 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use tracing::{debug, info, warn};
 use witness_commitment::{Commitment, PublicKey};
-use witness_protocol::BlockId;
+use witness_protocol::{BlockId, Timestamp};
 use witness_transport::tls::get_peer_identity;
-use witness_transport::{SocketPool, Source, accept_stream, get_pool_capacity, warn_about_peer};
+use witness_transport::{
+    GateHost, HandshakeGate, HintKey, LimitedStream, accept_sockets, limit_stream, remove_limit,
+    warn_about_peer,
+};
 
 use super::protocol::{Call, Reply, Request, build_tls, read_message, write_message};
 use super::{Signer, SignerConfig, flush_records, start_record_refresh};
+use crate::engine_handle::Clock;
 use crate::logging::flush_log;
-use crate::panics::{spawn_blocking, spawn_task};
+use crate::panics::spawn_blocking;
 use crate::sockets::listen_on;
 use crate::storage::{SignError, SigningRecords};
 
@@ -34,7 +39,18 @@ struct Server {
     config: SignerConfig,
     records: SigningRecords,
     acceptor: TlsAcceptor,
-    handshakes: SocketPool<Source>,
+    gate: HandshakeGate,
+    clock: Clock,
+}
+
+impl GateHost for Server {
+    fn get_time(&self) -> Timestamp {
+        self.clock.get_time()
+    }
+
+    fn list_identities(&self) -> Vec<PublicKey> {
+        self.config.relays.clone()
+    }
 }
 
 /// Runs a signer on the calling thread until SIGTERM or SIGINT.
@@ -72,38 +88,41 @@ async fn serve_relays(config: SignerConfig) -> Result<()> {
         listener.set_nonblocking(true)?;
         TcpListener::from_std(listener)
     })?;
-    let (acceptor, handshakes) = (build_tls(&identity_key)?.1, SocketPool::new(get_pool_capacity));
-    let server = Arc::new(Server { config, records, acceptor, handshakes });
-    loop {
-        let (stream, address) = tokio::select! {
-            accepted = accept_stream(&listener) => accepted,
-            _ = terminate.recv() => break,
-            _ = interrupt.recv() => break,
-        };
-        let server = server.clone();
-        spawn_task(async move {
-            let handshake = timeout(HANDSHAKE_TIMEOUT, server.admit_relay(stream));
-            match server.handshakes.run_in_slot(address.ip().into(), handshake).await {
-                Some(Ok(Ok((stream, relay)))) => {
-                    let result = server.serve_requests(stream, relay).await;
-                    debug!(%relay, ?result, "connection ended");
-                }
-                Some(Ok(Err(error))) => {
-                    warn_about_peer(format_args!("refused {address}: {error:#}"));
-                }
-                Some(Err(_)) | None => debug!(%address, "the handshake did not finish"),
-            }
-        });
+    let (acceptor, gate) =
+        (build_tls(&identity_key)?.1, HandshakeGate::new(HintKey::new(&identity_key)));
+    let server = Arc::new(Server { config, records, acceptor, gate, clock: Clock::start() });
+    tokio::select! {
+        () = accept_sockets(listener, |accepted| server.clone().serve_socket(accepted)) => {}
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
     }
-    drop(listener);
     flush_records(&server.records).await;
     Ok(())
 }
 
 impl Server {
-    async fn admit_relay(&self, stream: TcpStream) -> Result<(TlsStream<TcpStream>, PublicKey)> {
+    async fn serve_socket(self: Arc<Self>, accepted: (TcpStream, SocketAddr)) {
+        let address = accepted.1;
+        let handshake = |stream| timeout(HANDSHAKE_TIMEOUT, self.admit_relay(stream));
+        match self.gate.run_handshake(&*self, accepted, handshake).await {
+            Some((Ok(Ok((stream, relay))), allowance)) => {
+                self.gate.refund_handshake(allowance);
+                let result = self.serve_requests(stream, relay).await;
+                debug!(%relay, ?result, "connection ended");
+            }
+            Some((Ok(Err(error)), _)) => {
+                warn_about_peer(format_args!("refused {address}: {error:#}"));
+            }
+            Some((Err(_), _)) | None => debug!(%address, "the handshake did not finish"),
+        }
+    }
+
+    async fn admit_relay(
+        &self,
+        stream: TcpStream,
+    ) -> Result<(TlsStream<LimitedStream>, PublicKey)> {
         stream.set_nodelay(true)?;
-        let mut stream = self.acceptor.accept(stream).await?;
+        let mut stream = self.acceptor.accept(limit_stream(stream)).await?;
         let relay = get_peer_identity(stream.get_ref().1)?;
         if !self.config.relays.contains(&relay) {
             let reason = format!("the identity {relay} is not in the signer's relays");
@@ -112,12 +131,13 @@ impl Server {
             write_message(&mut stream, &Reply::Refused(reason.clone())).await?;
             bail!(reason);
         }
+        remove_limit(stream.get_mut().0);
         Ok((stream, relay))
     }
 
     async fn serve_requests(
         &self,
-        mut stream: TlsStream<TcpStream>,
+        mut stream: TlsStream<LimitedStream>,
         relay: PublicKey,
     ) -> Result<()> {
         loop {

@@ -1,8 +1,13 @@
 //! What a member does for `doctor`, and for a sender that misuses its probes.
 
+use bytes::BytesMut;
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpListener;
+use witness_commitment::RawChunk;
 use witness_protocol::Message;
-use witness_protocol::wire::{PaddingRefusal, ProbeReply, ProbeRequest, QueryRefusal};
+use witness_protocol::wire::{
+    FRAME_PREFIX_LEN, PaddingRefusal, ProbeReply, ProbeRequest, QueryRefusal, encode_message,
+};
 use witness_relay::config::PeerAddress;
 use witness_relay::query::{QueryError, open_query};
 use witness_relay::transport::Session;
@@ -99,4 +104,27 @@ async fn refuses_padding_beside_witnesses_and_ends_a_flood_without_blame() {
     }
     assert!(session.receive_message().await.is_err());
     network.assert_no_blame().await;
+}
+
+#[tokio::test]
+async fn charges_the_trailing_bytes_of_a_request_like_padding() {
+    let mut network = Network::create_line(2);
+    let peer = TestPeer::create_admitted(&mut network[0]);
+    // The identity's 4 s of this link are 76 such frames, or 1,220 of the least charge.
+    network[0].config.network.uplink_mbit = Some(10);
+    network.start_all().await;
+    let (_, mut session) = send_probe(&peer, &network[0]).await.unwrap();
+    let mut frame = BytesMut::new();
+    encode_message(&Message::<RawChunk>::PaddingRequest(0), &mut frame);
+    frame.resize(FRAME_PREFIX_LEN + FRAME_LEN as usize, 0);
+    frame[..FRAME_PREFIX_LEN].copy_from_slice(&FRAME_LEN.to_be_bytes());
+    for frame_count in 0.. {
+        session.stream.write_all(&frame).await.unwrap();
+        session.stream.flush().await.unwrap();
+        let reply = session.receive_message().await.unwrap();
+        if reply == Message::PaddingRefusal(PaddingRefusal { is_final: true }) {
+            break;
+        }
+        assert!(frame_count < 100, "the flood goes on");
+    }
 }

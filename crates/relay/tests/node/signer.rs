@@ -3,13 +3,18 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
+use std::sync::Arc;
 
+use futures_util::future::join_all;
 use rustix::process::{Pid, Signal};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
 use witness_client::types::Header;
 use witness_commitment::{Hash, PublicKey, SecretKey};
 use witness_relay::config::{PeerAddress, RemoteSignerConfig};
 use witness_relay::keys::write_key_file;
 use witness_relay::signer::SignerConfig;
+use witness_relay::transport::tls;
 
 use crate::support::*;
 
@@ -262,4 +267,27 @@ async fn refuses_a_secp256k1_identity_key() {
     network[0].spawn_process();
     assert!(!network[0].wait_for_exit().await.success());
     assert!(network[0].read_log().contains("expected an Ed25519 key"));
+}
+
+#[tokio::test]
+async fn signer_limits_the_handshakes_of_strangers_and_still_serves_its_relay() {
+    let mut network = Network::create_line(2);
+    let mut signer = TestSigner::create(&mut network, 1);
+    signer.restart().await;
+    let stranger_key = SecretKey::from_bytes([9; 32]);
+    let (config, _) = tls::build_configs(&stranger_key, vec![b"witness-signer/1".into()]).unwrap();
+    let connector = TlsConnector::from(Arc::new(config));
+    for handshake_count in 0.. {
+        let socket = TcpStream::connect(signer.config.listen_address.as_str()).await.unwrap();
+        if connector.connect(socket.peer_addr().unwrap().ip().into(), socket).await.is_err() {
+            break;
+        }
+        assert!(handshake_count < 500, "the handshakes of one source are not limited");
+    }
+    network.start_all().await;
+    // More than an allowance's burst, and each needs a connection at the same time.
+    let blocks = Vec::from_iter((1..=100).map(|height| Block::generate(height, 1000)));
+    for (status, code, _) in join_all(blocks.iter().map(|it| try_publish(&network[0], it))).await {
+        assert_eq!((status, code.as_str()), (200, ""));
+    }
 }
