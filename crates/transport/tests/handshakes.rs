@@ -120,9 +120,13 @@ async fn message_is_read_within_a_limit_on_its_wire_bytes() {
     let dial = async {
         send_empty_records(dial_unchecked(address, HELLO, Some(LISTENER_INDEX)).await).await
     };
-    let receive = async { accept_session(&listener).await.unwrap().receive_message().await };
-    let (_, result) = tokio::join!(dial, receive);
-    assert_eq!(result.unwrap_err().kind(), std::io::ErrorKind::UnexpectedEof);
+    let receive = async {
+        let mut session = accept_session(&listener).await.unwrap();
+        session.receive_message().await.unwrap_err();
+        session.take_read_len()
+    };
+    let (_, read_len) = tokio::join!(dial, receive);
+    assert!((64 << 10..128 << 10).contains(&read_len), "{read_len}");
 }
 
 #[tokio::test]
