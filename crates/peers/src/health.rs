@@ -1,6 +1,6 @@
 //! Whether a connection makes progress.
 //!
-//! A connection stalls while no byte arrives, or while TCP retransmits without an acknowledgement.
+//! A connection stalls while no authentic record arrives, or while TCP retransmits without an acknowledgement.
 //! After an outage, TCP's backoff would prolong that by up to the length of the outage. So a target
 //! whose stall reaches `BROKEN_US` is dialed again, and the new connection replaces the old one if
 //! that is still stalled. A slow link or a process that waits for a core delays the handshake at
@@ -16,7 +16,7 @@ const IDLE_TIMEOUT_US: u64 = 30 * SECOND_US;
 
 #[derive(Debug)]
 pub(crate) struct Health {
-    /// The last byte that arrived, or the end of a pause of the reads, which may be in the future.
+    /// The last record that arrived, or the end of a pause of the reads, which may be in the future.
     received_at: Timestamp,
     retransmitting_since: Option<Timestamp>,
     has_retransmitted: bool,
