@@ -5,9 +5,12 @@ use std::collections::{BTreeMap, VecDeque};
 use witness_commitment::{Hash, PublicKey, VerifiedAnnouncement};
 use witness_primitives::{SECOND_US, Timestamp};
 
+use crate::final_turns::FinalTurns;
+use crate::height_set::HeightSet;
 use crate::heights::Heights;
 use crate::limits::NEAR_HEIGHT_COUNT;
-use crate::{BlockId, ChainView, CommitmentKey, PostedHeader, Relevance, Schedule};
+use crate::schedule_heights::ScheduleHeights;
+use crate::{BlockId, ChainView, CommitmentKey, PostedHeader, Relevance, Schedule, VersionedTurn};
 
 /// The headers, in order of arrival, whose blocks are current.
 const RECENT_HEADER_COUNT: usize = 4;
@@ -22,18 +25,24 @@ struct HeaderEntry {
     rejected: Option<Box<VerifiedAnnouncement>>,
     /// Read from disk, and not posted since the start. It says nothing about the chain's height.
     is_restored: bool,
+    /// Its key in `Chain::evictable_blocks`, if it is there.
+    sequence: u64,
 }
 
 impl HeaderEntry {
     fn new(PostedHeader { producer, witness_root, .. }: PostedHeader, is_restored: bool) -> Self {
-        Self { producer, witness_root, rejected: None, is_restored }
+        Self { producer, witness_root, rejected: None, is_restored, sequence: 0 }
     }
 }
 
 #[derive(Debug)]
 pub(crate) struct Chain {
     view: ChainView<Schedule>,
+    pub final_turns: FinalTurns,
     headers: BTreeMap<BlockId, HeaderEntry>,
+    /// The headers that count toward `header_count_max`, in the order of their latest posts.
+    evictable_blocks: BTreeMap<u64, BlockId>,
+    last_sequence: u64,
     header_count_max: usize,
     /// Newest first. Arrival decides, not height, so a reorg of any depth takes effect at once.
     recent_headers: VecDeque<CommitmentKey>,
@@ -43,8 +52,17 @@ pub(crate) struct Chain {
 
 impl Chain {
     pub fn new(view: ChainView<Schedule>, header_count_max: usize) -> Self {
-        let (headers, recent_headers) = Default::default();
-        Self { view, headers, header_count_max, recent_headers, fresh_until: None }
+        let (final_turns, headers, evictable_blocks, recent_headers) = Default::default();
+        Self {
+            view,
+            final_turns,
+            headers,
+            evictable_blocks,
+            last_sequence: 0,
+            header_count_max,
+            recent_headers,
+            fresh_until: None,
+        }
     }
 
     pub fn get_schedule(&self) -> &Schedule {
@@ -65,13 +83,54 @@ impl Chain {
         std::mem::replace(&mut self.view, view)
     }
 
+    /// Returns the producer in the view, or at a final height in a prevailing turn that has left it.
+    pub fn get_producer(&self, height: u64) -> Option<PublicKey> {
+        let turn = self.view.turns.find_turn(height);
+        let priority = turn.map(|turn| (self.view.epoch, turn.version));
+        let producer = self.final_turns.find_producer(height, priority);
+        producer.filter(|_| self.is_finalized(height)).or(turn.map(|turn| turn.producer))
+    }
+
+    /// Lists the turns of [`Self::get_producer`] within `heights`, in ascending order.
+    pub fn list_turns(&self, heights: Heights) -> Vec<VersionedTurn> {
+        let final_heights = Heights::between(None, self.view.finalized_height);
+        let final_heights = final_heights.and_then(|it| it.intersect(heights));
+        let current = self.view.turns.get_turns_within(heights).iter();
+        let turns = (current.map(|turn| (self.view.epoch, *turn)))
+            .chain(final_heights.into_iter().flat_map(|it| self.final_turns.list_turns(it)));
+        FinalTurns::from_iter(turns).list_turns(heights).map(|(_, turn)| turn).collect()
+    }
+
+    /// Returns an upper part of `heights` that has at most `count_max` turns, which must be at least 3.
+    pub fn limit_turn_count(&self, heights: Heights, count_max: usize) -> Heights {
+        // Each turn of one kind can split a turn of the other.
+        let index = count_max / 3 - 1;
+        let current = self.view.turns.get_turns_within(heights).iter().nth_back(index).copied();
+        let retained = self.final_turns.list_turns(heights).nth_back(index).map(|(_, turn)| turn);
+        let first_heights = current.into_iter().chain(retained).map(|turn| turn.first_height);
+        Heights::new(first_heights.fold(heights.first, u64::max), heights.last)
+    }
+
+    /// Returns the heights of `turns` at which [`Self::get_producer`] returns the same producer.
+    pub fn find_matching_heights(&self, turns: &[VersionedTurn]) -> HeightSet {
+        if self.final_turns.is_empty() {
+            return self.view.turns.find_matching_heights(turns);
+        }
+        let list_matches = |turn: &VersionedTurn| {
+            let mut own = self.list_turns(Heights::new(turn.first_height, turn.last_height));
+            own.retain(|it| it.producer == turn.producer);
+            own.into_iter().map(|it| it.first_height..=it.last_height)
+        };
+        turns.iter().flat_map(list_matches).collect()
+    }
+
     pub fn is_scheduled(&self, key: &CommitmentKey) -> bool {
-        self.view.turns.get_producer(key.height) == Some(key.producer)
+        self.get_producer(key.height) == Some(key.producer)
     }
 
     /// Returns the key of the commitment that `block` means in the validator API.
     pub fn get_scheduled_key(&self, block: BlockId) -> Option<CommitmentKey> {
-        Some(CommitmentKey::new(block, self.view.turns.get_producer(block.height)?))
+        Some(CommitmentKey::new(block, self.get_producer(block.height)?))
     }
 
     pub fn get_finalized_height(&self) -> Option<u64> {
@@ -90,15 +149,34 @@ impl Chain {
         )
     }
 
-    pub fn with_restored_headers(mut self, headers: BTreeMap<BlockId, PostedHeader>) -> Self {
-        let entries = headers.into_iter().map(|(block, it)| (block, HeaderEntry::new(it, true)));
-        self.headers = entries.collect();
+    pub fn with_restored(
+        mut self,
+        headers: BTreeMap<BlockId, PostedHeader>,
+        final_turns: FinalTurns,
+    ) -> Self {
+        self.final_turns = final_turns;
+        for (block, header) in headers {
+            self.headers.insert(block, HeaderEntry::new(header, true));
+            self.set_header_evictable(block, true);
+        }
         self
     }
 
-    /// Returns the lowest header, if another block's would exceed `header_count_max`.
+    /// Returns the header with the oldest post, if there are more than `header_count_max` evictable ones.
     pub fn find_header_to_evict(&self) -> Option<BlockId> {
-        self.headers.keys().next().copied().filter(|_| self.headers.len() >= self.header_count_max)
+        let is_full = self.evictable_blocks.len() > self.header_count_max;
+        self.evictable_blocks.values().next().copied().filter(|_| is_full)
+    }
+
+    /// With `is_evictable`, the header of `block` is evicted after all present ones.
+    pub fn set_header_evictable(&mut self, block: BlockId, is_evictable: bool) {
+        let Some(entry) = self.headers.get_mut(&block) else { return };
+        self.evictable_blocks.remove(&entry.sequence);
+        if is_evictable {
+            self.last_sequence += 1;
+            entry.sequence = self.last_sequence;
+            self.evictable_blocks.insert(entry.sequence, block);
+        }
     }
 
     /// Returns false for a repeat since the start, which can only add or replace the root.
@@ -110,6 +188,7 @@ impl Chain {
                 return false;
             }
         } else {
+            self.remove_header(key.get_block());
             self.headers.insert(key.get_block(), HeaderEntry::new(header, false));
         }
         self.recent_headers.push_front(key);
@@ -119,6 +198,7 @@ impl Chain {
     }
 
     pub fn remove_header(&mut self, block: BlockId) {
+        self.set_header_evictable(block, false);
         self.headers.remove(&block);
     }
 

@@ -36,6 +36,26 @@ impl HeightSet {
         last_height.map(|last| 0..=last).into_iter().collect()
     }
 
+    /// Returns the heights that at least `count_min` of `sets` contain. `count_min` must not be 0.
+    pub fn find_shared(sets: impl Iterator<Item = Self>, count_min: usize) -> Self {
+        let ranges = sets.flat_map(|set| set.0);
+        // At one height, starts sort before ends.
+        let mut bounds =
+            Vec::from_iter(ranges.flat_map(|it| [(*it.start(), false), (*it.end(), true)]));
+        bounds.sort_unstable();
+        let (mut shared, mut count, mut first) = (Self::default(), 0, 0);
+        for (height, is_end) in bounds {
+            count += usize::from(!is_end);
+            match is_end {
+                false if count == count_min => first = height,
+                true if count == count_min => shared.insert(Heights::new(first, height)),
+                _ => {}
+            }
+            count -= usize::from(is_end);
+        }
+        shared
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

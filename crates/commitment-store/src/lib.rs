@@ -9,6 +9,7 @@
 //! | `quota` | how many commitments each signer may add |
 //! | `unscheduled` | announcements that wait for the schedule |
 //! | `sync` | catch-up after a start, and repair of missed announcements |
+//! | `survey` | the final heights whose commitments an archive has from its peers |
 //! | `lookups` | searches for single commitments beyond the neighbors |
 //! | `tombstones` | the choices that were removed |
 //! | `evidence_log` | who sent or signed something wrong |
@@ -22,6 +23,7 @@
 
 mod chain;
 mod evidence_log;
+mod final_turns;
 mod height_set;
 mod heights;
 mod interface;
@@ -32,6 +34,7 @@ mod quota;
 mod record;
 mod schedule_heights;
 mod store;
+mod survey;
 mod sync;
 mod table;
 mod tombstones;

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use witness_commitment::{Announcement, Commitment, Hash, PublicKey};
 
 use crate::{
-    BlockId, ChainView, Equivocation, Evidence, Header, Pin, PostedHeader, Schedule, TombstoneBatch,
+    BlockId, ChainView, Equivocation, Evidence, Header, Pin, PostedHeader, Schedule,
+    TombstoneBatch, VersionedTurn,
 };
 
 /// Two commitments conflict if they have the same key and differ.
@@ -102,13 +103,20 @@ pub enum StoreRecord {
     /// The heights at which the node may have signed before its disk was emptied, and for which its
     /// peers have yet to supply all that they have seen.
     UnrecoveredHeights(Vec<RangeInclusive<u64>>),
+    /// The final heights for which an archive has its peers' commitments.
+    SurveyedHeights(Vec<RangeInclusive<u64>>),
+    /// A turn that has left an archive's view. At each height, the highest `epoch` and version apply.
+    FinalTurn {
+        epoch: u64,
+        turn: VersionedTurn,
+    },
 }
 
 impl StoreRecord {
     /// Returns true if the record must start no write, whose fsync could delay that of a commitment.
     /// It is written with the next other record, or after [`crate::limits::DEFERRED_RECORD_DELAY_US`].
     pub fn is_deferred(&self) -> bool {
-        matches!(self, Self::Header(_) | Self::RemoveHeader(_))
+        matches!(self, Self::Header(_) | Self::RemoveHeader(_) | Self::SurveyedHeights(_))
     }
 }
 
@@ -138,6 +146,9 @@ pub struct Restored {
     pub was_empty: bool,
     pub has_lost_data: bool,
     pub unrecovered_heights: Vec<RangeInclusive<u64>>,
+    pub surveyed_heights: Vec<RangeInclusive<u64>>,
+    /// Each with its epoch.
+    pub final_turns: Vec<(u64, VersionedTurn)>,
 }
 
 impl Restored {
@@ -164,6 +175,8 @@ impl Restored {
             }
             StoreRecord::UnscheduledHeights(heights) => self.unscheduled_heights = heights,
             StoreRecord::UnrecoveredHeights(heights) => self.unrecovered_heights = heights,
+            StoreRecord::SurveyedHeights(heights) => self.surveyed_heights = heights,
+            StoreRecord::FinalTurn { epoch, turn } => self.final_turns.push((epoch, turn)),
             StoreRecord::CaughtUp | StoreRecord::CaughtUpFromEmpty => {
                 (self.has_caught_up, self.has_lost_data) = (true, false);
                 self.was_empty = record == StoreRecord::CaughtUpFromEmpty;

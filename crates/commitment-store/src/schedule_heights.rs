@@ -11,8 +11,6 @@ pub(crate) trait ScheduleHeights {
     fn find_matching_heights(&self, turns: &[VersionedTurn]) -> HeightSet;
     /// Returns the highest block up to `block` whose height is scheduled.
     fn find_last_scheduled_block(&self, block: BlockId) -> Option<BlockId>;
-    /// Returns the smallest range that holds every scheduled height whose producer differs from `previous`.
-    fn find_changed_heights(&self, previous: &Self) -> Option<Heights>;
 }
 
 impl ScheduleHeights for Schedule {
@@ -36,15 +34,5 @@ impl ScheduleHeights for Schedule {
     fn find_last_scheduled_block(&self, block: BlockId) -> Option<BlockId> {
         let turn = self.get_turns_within(Heights::new(0, block.height)).last()?;
         Some(block.min(BlockId::build_last(turn.last_height)))
-    }
-
-    fn find_changed_heights(&self, previous: &Self) -> Option<Heights> {
-        let mut changed = self.get_turns().iter().filter(|turn| {
-            !previous.find_turn(turn.first_height).is_some_and(|old| {
-                old.producer == turn.producer && old.last_height >= turn.last_height
-            })
-        });
-        let first = changed.next()?;
-        Some(Heights::new(first.first_height, changed.next_back().unwrap_or(first).last_height))
     }
 }

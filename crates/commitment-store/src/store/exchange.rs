@@ -40,6 +40,7 @@ impl CommitmentStore {
         if let Some((repair, heights)) = self.client.get_repair_mut(peer).zip(heights) {
             repair.queue_heights(heights);
         }
+        self.survey.add_peer(peer, identity);
         self.compare_final_heights(peer);
         self.send_request(now, peer);
     }
@@ -67,6 +68,7 @@ impl CommitmentStore {
         self.client.remove_peer(peer);
         self.server.remove_peer(peer);
         self.lookups.remove_peer(peer);
+        self.survey.remove_peer(peer);
     }
 
     /// The reply may be delayed, which limits the peer's rate. It is never an offense.
@@ -97,11 +99,18 @@ impl CommitmentStore {
             return Ok(FrameClass::Useless);
         };
         let channel = if kind.is_catch_up() { Channel::CatchUp } else { Channel::Reconciliation };
-        let has_news = self.receive_page(now, peer, reply, channel)?;
+        let survey_blocks = self.client.find_survey_blocks(peer);
+        let has_news = match &survey_blocks {
+            Some(blocks) => self.receive_survey_page(now, peer, blocks, reply)?,
+            None => self.receive_page(now, peer, reply, channel)?,
+        };
         let is_awaited =
             self.client.complete_request(now, peer, reply, &mut borrow_sync_state!(self))?;
         self.confirm_heights(now);
         self.send_request(now, peer);
+        if survey_blocks.is_some() {
+            self.advance_survey(now, &[peer]);
+        }
         Ok(if has_news || is_awaited { FrameClass::Useful } else { FrameClass::Surplus })
     }
 

@@ -34,11 +34,9 @@ impl CommitmentStore {
     }
 
     /// Returns the root that a new choice for `key` must have. A tombstone is an earlier choice, and
-    /// takes precedence. A choice at a final height serves only peers.
+    /// takes precedence.
     fn get_required_root(&self, key: &CommitmentKey) -> Option<Hash> {
-        self.chain
-            .get_header_root(key)
-            .filter(|_| !self.chain.is_finalized(key.height) && !self.tombstones.contains_key(key))
+        self.chain.get_header_root(key).filter(|_| !self.tombstones.contains_key(key))
     }
 
     /// Returns whether `commitment` has the root that its header requires, or `None` without one.
@@ -75,7 +73,10 @@ impl CommitmentStore {
             if conflict.pin.is_none_or(|pin| pin.witness_root != witness_root) {
                 // If both sides have the root, the validator has to pin a length.
                 let pin = Pin { witness_root, witness_len: None };
-                _ = self.apply_pin(now, key.get_block(), pin, None);
+                let has_choice = entry.choice.is_some();
+                if self.apply_pin(now, key.get_block(), pin, None).is_ok() && !has_choice {
+                    self.retain_recalled(now, key);
+                }
             }
         } else if let Some(choice) = entry.choice
             && choice.acceptance == Acceptance::Tentative

@@ -11,10 +11,11 @@ impl CommitmentStore {
         let header = header.into();
         let key = CommitmentKey::from(header.get_header());
         let previous = self.chain.get_header(key.get_block());
-        if let Some(block) = self.chain.find_header_to_evict().filter(|_| previous.is_none()) {
+        let is_new = self.chain.add_header(now, header);
+        self.update_header_eviction(key);
+        if let Some(block) = self.chain.find_header_to_evict() {
             self.remove_header(block);
         }
-        let is_new = self.chain.add_header(now, header);
         let changed = self.chain.get_header(key.get_block()).filter(|it| Some(*it) != previous);
         self.outputs.extend(changed.map(|it| Output::Persist(StoreRecord::Header(it))));
         if is_new || changed.is_some() {
@@ -32,6 +33,14 @@ impl CommitmentStore {
         let accepted_root = choice.map(|it| it.announcement.commitment.witness_root);
         let is_new_root = |root| ![previous.witness_root, accepted_root].contains(&Some(root));
         previous.producer != header.producer || header.witness_root.is_some_and(is_new_root)
+    }
+
+    /// A header stays for as long as its body, which no read would get without it.
+    pub(super) fn update_header_eviction(&mut self, key: CommitmentKey) {
+        if self.chain.has_header(&key) {
+            let is_held = self.table.get_entry(&key).is_some_and(|entry| entry.is_body_held());
+            self.chain.set_header_evictable(key.get_block(), !is_held);
+        }
     }
 
     pub(super) fn remove_header(&mut self, block: BlockId) {

@@ -3,12 +3,17 @@
 //! They return by the same recall as for a peer: the node admits the commitment of its tombstone, or
 //! without one the only commitment that its peers have or had.
 
-use witness_commitment::VerifiedAnnouncement;
+use witness_commitment::{CommitmentId, VerifiedAnnouncement};
 use witness_primitives::Timestamp;
 
 use super::admission::Channel;
 use crate::heights::Heights;
+use crate::table::Acceptance;
 use crate::*;
+
+/// Beyond this many blocks without a header at one height, an archive fetches none of those, so that a
+/// producer cannot fill its disk.
+const ARCHIVED_SIBLINGS_MAX: usize = 16;
 
 impl CommitmentStore {
     /// Like [`Self::demand_commitment`], also at a final height, whose recalled commitment then becomes
@@ -17,12 +22,15 @@ impl CommitmentStore {
         let Some(key) = self.chain.get_scheduled_key(block) else { return };
         self.verify_choice(now, key);
         self.retention.renew_recall(now, &key);
+        self.apply_header_root(now, key);
         if self.table.get_entry(&key).is_none() && !self.has_lost_tombstone(&key) {
             let removed = self.tombstones.list_removed(&(block..=block));
             match removed.get(&key).and_then(|it| it.announcement.verify(&self.chain_id).ok()) {
                 Some(announcement) => self.recall_commitment(now, key, &[announcement]),
                 None => self.lookups.add_commitment_demand(now, key),
             }
+        } else if self.table.get_entry(&key).is_some_and(|entry| entry.get_pin().is_some()) {
+            self.lookups.add_commitment_demand(now, key);
         }
         if self.table.get_choice(&key).is_some() && self.is_pruned(&key) {
             self.retention.requested_keys.insert(key);
@@ -37,11 +45,14 @@ impl CommitmentStore {
         announcement: &VerifiedAnnouncement,
     ) {
         let key = CommitmentKey::from(&announcement.commitment);
-        if self.table.get_entry(&key).is_some() {
+        let entry = self.table.get_entry(&key);
+        if entry.is_some_and(|entry| entry.get_pin().is_none()) {
             return;
         }
         // Only an invalid signature is an error.
-        if self.chain.is_finalized(key.height) || self.is_collecting_sides(&key) {
+        if entry.is_none()
+            && (self.chain.is_finalized(key.height) || self.is_collecting_sides(&key))
+        {
             _ = self.add_side(key, announcement);
         } else {
             _ = self.receive_announcement(now, None, announcement, Channel::Reconciliation);
@@ -68,25 +79,38 @@ impl CommitmentStore {
         Some(choice.announcement.commitment.witness_len)
     }
 
-    /// Returns true if `block` has a header, or a choice and no header has another block at its height.
-    pub fn may_be_on_chain(&self, block: BlockId) -> bool {
-        self.has_header(block)
-            || (self.find_choice_id(block).is_some()
-                && self.chain.list_headers(Heights::from_height(block.height)).next().is_none())
+    /// Lists the blocks of the scheduled producer at `height` that have a header or a commitment. Any of them
+    /// may be the chain's: a header may be that of an abandoned branch.
+    pub fn list_candidate_blocks(&self, height: u64) -> Vec<BlockId> {
+        let keys = self.list_known_keys(Heights::from_height(height)).into_iter();
+        let candidates =
+            keys.filter(|key| self.chain.is_scheduled(key) && !self.is_excess_sibling(key));
+        candidates.map(|key| key.get_block()).collect()
     }
 
-    /// Returns true if a header or a commitment has `height`.
-    pub fn has_block_at(&self, height: u64) -> bool {
-        let heights = Heights::from_height(height);
-        self.chain.list_headers(heights).next().is_some()
-            || self.table.list_entries(heights.to_blocks()).next().is_some()
+    pub(super) fn is_excess_sibling(&self, key: &CommitmentKey) -> bool {
+        self.has_unconfirmed_siblings(key, ARCHIVED_SIBLINGS_MAX + 1)
     }
 
-    /// Iterates over the blocks that have a header, and then over those that have a choice.
-    pub fn list_known_blocks(&self) -> impl Iterator<Item = BlockId> {
-        let entries = self.table.list_entries(Heights::ALL.to_blocks());
-        let commitments = entries.filter_map(|(_, it)| Some(it.choice?.announcement.commitment));
-        (self.chain.list_headers(Heights::ALL).map(|key| key.get_block()))
-            .chain(commitments.map(|commitment| BlockId::from(&commitment)))
+    /// Returns the ID of the accepted choice for `block`, unless its header has another root. It verifies
+    /// no signature.
+    pub fn find_accepted_id(&self, block: BlockId) -> Option<CommitmentId> {
+        let choice = self.table.get_choice(&self.chain.get_scheduled_key(block)?)?;
+        (choice.acceptance == Acceptance::Accepted && self.find_root_conflict(block).is_none())
+            .then_some(choice.id)
+    }
+
+    /// Removes the header of `block` unless a commitment for it is known.
+    pub fn remove_unsigned_header(&mut self, block: BlockId) {
+        if self.chain.get_scheduled_key(block).is_some_and(|key| !self.has_signature(&key)) {
+            self.remove_header(block);
+        }
+    }
+
+    /// Iterates over the heights that have a header, and then over those that have an entry.
+    pub fn list_known_heights(&self) -> impl Iterator<Item = u64> {
+        let keys = self.table.list_entries(Heights::ALL.to_blocks()).map(|(key, _)| key);
+        let headers = self.chain.list_headers(Heights::ALL);
+        headers.filter(|key| self.table.get_entry(key).is_none()).chain(keys).map(|key| key.height)
     }
 }

@@ -9,6 +9,7 @@ mod history;
 mod lookup;
 mod query;
 mod retention;
+mod survey;
 mod validator;
 mod verdicts;
 mod verification;
@@ -28,6 +29,7 @@ use crate::limits::{
 };
 use crate::lookups::Lookups;
 use crate::quota::Quota;
+use crate::survey::Survey;
 use crate::sync::{CatchUp, DiskState, Queries, Recovery, SyncClient, SyncServer};
 use crate::table::{Acceptance, Table};
 use crate::tombstones::Tombstones;
@@ -67,6 +69,7 @@ pub struct CommitmentStore {
     server: SyncServer,
     queries: Queries,
     lookups: Lookups,
+    survey: Survey,
     tombstones: Tombstones,
     evidence: EvidenceLog,
     outputs: VecDeque<Output>,
@@ -127,7 +130,7 @@ impl CommitmentStore {
                 },
                 2 * commitment_count_max,
             )
-            .with_restored_headers(restored.headers),
+            .with_restored(restored.headers, restored.final_turns.into_iter().collect()),
             table,
             verification_budget: TokenBucket::default(),
             candidates: restored
@@ -149,6 +152,7 @@ impl CommitmentStore {
             server: SyncServer::default(),
             queries,
             lookups: Lookups::default(),
+            survey: Survey::new(HeightSet::from_iter(restored.surveyed_heights)),
             tombstones,
             evidence: EvidenceLog::new(
                 chain_id.clone(),
@@ -169,6 +173,7 @@ impl CommitmentStore {
     /// neighbors in the roster. Only they and `private_peers` count toward the quorums of catch-up.
     pub fn set_known_peers(&mut self, now: Timestamp, identities: &BTreeSet<PublicKey>) {
         self.catch_up.set_known_peers(identities);
+        self.survey.set_voters(identities);
         self.confirm_heights(now);
     }
 
@@ -225,6 +230,7 @@ impl CommitmentStore {
         self.client.remove_full_budgets(now);
         self.server.remove_full_budgets(now);
         self.send_requests(now);
+        self.advance_survey_of_all_peers(now);
         self.send_replies(now);
     }
 

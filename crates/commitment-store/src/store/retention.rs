@@ -25,12 +25,12 @@ pub(super) struct Retention {
     count_max: usize,
     /// The stored bodies that a configured retention or an archive keeps.
     retained_body_count: usize,
-    /// Finality removes nothing that may be on the chain, and a full store nothing that has a body.
-    is_archive: bool,
+    /// Finality removes nothing of the scheduled producer, and a full store nothing that has a body.
+    pub is_archive: bool,
     /// Below it, only commitments with bodies and those in `recalled_until` are left.
     first_unpruned_height: u64,
     recalled_until: BTreeMap<CommitmentKey, Timestamp>,
-    /// The recalled choices that a range read, an import or an archive has asked for since the start.
+    /// The recalled choices that a range read or an import has asked for since the start.
     pub requested_keys: BTreeSet<CommitmentKey>,
     /// Set while the store is full and refuses commitments.
     next_scan_at: Option<Timestamp>,
@@ -66,6 +66,11 @@ impl Retention {
         self.count_max + self.retained_body_count
     }
 
+    /// Returns true if at least a quarter of the entries without a retained body are unused.
+    pub fn has_spare_room(&self, entry_count: usize) -> bool {
+        entry_count + self.count_max / 4 <= self.get_count_max()
+    }
+
     /// Extends the recall of `key`, if it has one.
     pub fn renew_recall(&mut self, now: Timestamp, key: &CommitmentKey) {
         self.recalled_until.entry(*key).and_modify(|until| *until = now + RECALL_US);
@@ -79,7 +84,9 @@ impl CommitmentStore {
         let Some(key) = self.table.find_key(&id) else { return };
         let Some(choice) = self.table.get_choice_mut(&key) else { return };
         choice.was_complete |= is_held;
-        choice.is_body_held = is_held;
+        if std::mem::replace(&mut choice.is_body_held, is_held) != is_held {
+            self.update_header_eviction(key);
+        }
         self.prune_unused([key]);
     }
 
@@ -91,20 +98,32 @@ impl CommitmentStore {
     /// Returns true if the validator can no longer get the witness of `key`. While a final commitment
     /// is on record its body can be fetched, but a recalled one serves only peers until it is requested.
     pub(super) fn is_pruned(&self, key: &CommitmentKey) -> bool {
-        match self.chain.is_finalized(key.height) {
-            true => {
-                self.table.get_choice(key).is_none()
-                    || (self.tombstones.contains_key(key)
-                        && !self.retention.requested_keys.contains(key))
+        if !self.chain.is_finalized(key.height) {
+            return self.table.get_entry(key).is_none() && self.has_lost_tombstone(key);
+        }
+        match self.table.get_choice(key) {
+            None if self.retention.is_archive => {
+                !self.chain.has_header(key) && !self.is_survey_pending(key.height)
             }
-            false => self.table.get_entry(key).is_none() && self.has_lost_tombstone(key),
+            None => true,
+            // A body that is fetched for a peer is not stored, so one on disk at the start was requested.
+            Some(choice)
+                if self.retention.is_archive || (choice.is_restored && choice.was_complete) =>
+            {
+                false
+            }
+            Some(_) => {
+                self.tombstones.contains_key(key) && !self.retention.requested_keys.contains(key)
+            }
         }
     }
 
-    /// Returns true if `key` may have had a choice of which no tombstone is left.
+    /// Returns true if `key` may have had a choice of which no tombstone is left, and so gets no other.
+    /// An archive has removed no final choice whose body it had, and must take those of any age.
     pub(super) fn has_lost_tombstone(&self, key: &CommitmentKey) -> bool {
         (self.quota.is_expired(key) || Some(key.height) <= self.retention.untracked_height)
             && !self.tombstones.contains_key(key)
+            && !(self.retention.is_archive && self.chain.is_finalized(key.height))
     }
 
     /// Call it when the view has replaced one with `previous_turns`. If that reopens untracked heights,
@@ -146,9 +165,9 @@ impl CommitmentStore {
         })
     }
 
-    /// Marks the entry of `key` as recalled, if its height is final.
+    /// Marks the entry of `key` as recalled, if its height is final. An archive keeps it like any other.
     pub(super) fn retain_recalled(&mut self, now: Timestamp, key: CommitmentKey) {
-        if self.chain.is_finalized(key.height) {
+        if self.chain.is_finalized(key.height) && !self.retention.is_archive {
             self.retention.recalled_until.insert(key, now + RECALL_US);
             self.add_tombstones(&[key]);
         }
@@ -166,7 +185,7 @@ impl CommitmentStore {
             key.height < self.retention.first_unpruned_height
                 && !self.retention.recalled_until.contains_key(key)
                 && self.table.get_entry(key).is_some_and(|entry| !entry.is_body_held())
-                && !(self.retention.is_archive && self.may_be_on_chain(key.get_block()))
+                && !(self.retention.is_archive && self.chain.is_scheduled(key))
         };
         self.prune_entries(keys.into_iter().filter(is_unused).collect());
     }
@@ -271,7 +290,11 @@ impl CommitmentStore {
                 .filter(|(_, entry)| !(self.retention.is_archive && entry.is_body_held()))
                 .map(|(key, _)| key);
             let finalized = keys.take_while(|key| self.chain.is_finalized(key.height));
-            self.prune_entries(finalized.take(batch_len).collect());
+            let keys = Vec::from_iter(finalized.take(batch_len));
+            if let Some((first, last)) = keys.first().zip(keys.last()) {
+                self.repeat_survey(&Heights::new(first.height, last.height).into());
+            }
+            self.prune_entries(keys);
             // Before readiness the validator may not have sent its headers again.
             if self.table.count_entries() >= count_max && self.catch_up.is_ready() {
                 self.expire_entries(batch_len);

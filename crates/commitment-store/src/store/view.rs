@@ -1,10 +1,19 @@
 //! What a change of the [`ChainView`] does to the commitments. No change removes a durable choice above finality.
 
+use witness_commitment::PublicKey;
 use witness_primitives::Timestamp;
 
+use crate::height_set::HeightSet;
 use crate::heights::Heights;
 use crate::schedule_heights::ScheduleHeights;
 use crate::*;
+
+/// The result of a merge that has not been applied.
+struct MergedView {
+    view: ChainView<Schedule>,
+    /// The turns that an archive keeps outside `view`, each with its epoch.
+    final_turns: Vec<(u64, VersionedTurn)>,
+}
 
 impl CommitmentStore {
     pub fn get_chain_view(&self) -> &ChainView<Schedule> {
@@ -30,17 +39,52 @@ impl CommitmentStore {
         headers: &mut Vec<PostedHeader>,
     ) -> Result<Vec<VersionedTurn>, ChainError> {
         let update = update.with_turns(Schedule::try_from(update.turns.clone())?);
-        let mut merged = self.get_chain_view().merge_view(&update)?;
-        if !update.turns.get_turns().is_empty() {
-            self.remove_old_turns(&mut merged)?;
-            self.catch_up.has_received_turns = true;
-        }
-        if merged != *self.get_chain_view() {
-            self.apply_view(now, merged, headers);
+        let merged = self.merge_view(&update)?;
+        self.catch_up.has_received_turns |= !update.turns.get_turns().is_empty();
+        if merged.view != *self.get_chain_view() || !merged.final_turns.is_empty() {
+            self.apply_view(now, merged, &update.turns, headers);
         } else {
             headers.retain(|header| self.add_header(now, *header));
         }
         Ok(self.get_schedule().list_overriding_turns(&update.turns))
+    }
+
+    /// Fails if [`Self::update_chain`] would.
+    pub fn check_chain_update(&self, update: &ChainView) -> Result<(), ChainError> {
+        self.merge_view(&update.with_turns(Schedule::try_from(update.turns.clone())?)).map(drop)
+    }
+
+    /// Like [`Schedule::get_producer`], also for the turns that have left an archive's view.
+    pub fn get_producer(&self, height: u64) -> Option<PublicKey> {
+        self.chain.get_producer(height)
+    }
+
+    fn merge_view(&self, update: &ChainView<Schedule>) -> Result<MergedView, ChainError> {
+        let previous = self.get_chain_view();
+        let mut view = previous.merge_view(update)?;
+        let (all_turns, mut final_turns) = (view.turns.clone(), Vec::new());
+        if !update.turns.get_turns().is_empty() {
+            self.remove_old_turns(&mut view)?;
+        }
+        if self.retention.is_archive && view.epoch != previous.epoch {
+            // A validator sends only its recent turns, and no rollback changes those below both finalities.
+            let heights =
+                Heights::between(None, view.finalized_height.min(previous.finalized_height));
+            let turns = heights.iter().flat_map(|it| {
+                let turns = previous.turns.get_turns_within(*it).iter();
+                turns.map(|turn| VersionedTurn {
+                    last_height: turn.last_height.min(it.last),
+                    ..*turn
+                })
+            });
+            final_turns.extend(turns.map(|turn| (previous.epoch, turn)));
+        }
+        if self.retention.is_archive && view.turns != all_turns {
+            let turns = all_turns.get_turns().iter();
+            let removed = turns.filter(|turn| view.turns.find_turn(turn.first_height).is_none());
+            final_turns.extend(removed.map(|turn| (view.epoch, *turn)));
+        }
+        Ok(MergedView { view, final_turns })
     }
 
     fn remove_old_turns(&self, view: &mut ChainView<Schedule>) -> Result<(), ScheduleError> {
@@ -48,10 +92,13 @@ impl CommitmentStore {
         let list_entries = || self.table.list_entries(Heights::ALL.to_blocks());
         // A recall needs the turn, for as long as the tombstones reach back.
         let retained_height = (finalized_height.map_or(0, |height| height.saturating_add(1)))
-            .saturating_sub(limits::FINALIZED_HEIGHTS_RETAINED)
-            .saturating_sub(self.retention.get_count_max() as u64)
-            .min(list_entries().next().map_or(u64::MAX, |(key, _)| key.height));
-        view.turns.remove_turns_below(retained_height);
+            .saturating_sub(limits::FINALIZED_HEIGHTS_RETAINED);
+        let is_archive = self.retention.is_archive;
+        view.turns.remove_turns_below(match is_archive {
+            true => retained_height.saturating_sub(limits::COMMITMENTS_MAX as u64),
+            false => (retained_height.saturating_sub(self.retention.get_count_max() as u64))
+                .min(list_entries().next().map_or(u64::MAX, |(key, _)| key.height)),
+        });
         // A producer can sign ahead of its turn, so a commitment shows only that the chain has passed the
         // turns that are half of a full schedule before it.
         let passed_turn = list_entries().next_back().and_then(|(key, _)| {
@@ -62,20 +109,38 @@ impl CommitmentStore {
         let passed_height = passed_turn.map(|turn| turn.last_height).max(finalized_height);
         view.turns.remove_excess_turns(|turn| {
             let blocks = Heights::new(turn.first_height, turn.last_height).to_blocks();
-            Some(turn.last_height) <= passed_height
-                && self.table.list_entries(blocks).next().is_none()
+            (is_archive && Some(turn.last_height) <= finalized_height)
+                || (Some(turn.last_height) <= passed_height
+                    && self.table.list_entries(blocks).next().is_none())
         })
     }
 
     fn apply_view(
         &mut self,
         now: Timestamp,
-        view: ChainView<Schedule>,
+        MergedView { view, final_turns }: MergedView,
+        added_turns: &Schedule,
         headers: &mut Vec<PostedHeader>,
     ) {
+        let is_new_epoch = view.epoch != self.get_chain_view().epoch;
+        let reassigned_heights = match is_new_epoch {
+            true => Heights::ALL.into(),
+            false => self.find_reassigned_heights(&view.turns, added_turns),
+        };
+        // The finality of a new epoch may be far above the height of its rollback.
+        self.repeat_survey(&reassigned_heights);
+        let changed_heights = reassigned_heights.get_bounds();
+        let previous_producers = Vec::from_iter(
+            (changed_heights.iter().flat_map(|heights| self.list_known_keys(*heights)))
+                .map(|key| (key, self.chain.get_producer(key.height))),
+        );
+        for (epoch, turn) in final_turns {
+            for turn in self.chain.final_turns.add_turn(epoch, turn) {
+                self.persist_record(StoreRecord::FinalTurn { epoch, turn });
+            }
+        }
         let previous = self.chain.replace_view(view.clone());
         self.close_untracked_heights(&previous.turns);
-        let is_new_epoch = view.epoch != previous.epoch;
         if is_new_epoch {
             // This precedes the view's record, so that no crash leaves these headers in the new epoch.
             self.remove_open_headers();
@@ -91,18 +156,12 @@ impl CommitmentStore {
             _ => StoreRecord::View(view.clone()),
         });
 
-        let changed_heights = match is_new_epoch {
-            true => Some(Heights::ALL),
-            false => view.turns.find_changed_heights(&previous.turns),
-        };
-        if view.turns != previous.turns {
+        if view.turns != previous.turns || changed_heights.is_some() {
             self.table.clear_removed_digests();
         }
-        if let Some(heights) = changed_heights {
-            self.apply_schedule_change(now, heights, &previous.turns);
-        }
+        self.apply_schedule_change(now, previous_producers);
         if let Some(heights) = Heights::between(previous.finalized_height, view.finalized_height) {
-            self.finalize_heights(heights);
+            self.finalize_heights(now, heights);
         }
         if let Some(heights) = Heights::between(view.finalized_height, previous.finalized_height) {
             self.reopen_heights(now, heights);
@@ -113,6 +172,19 @@ impl CommitmentStore {
         }
         if changed_heights.is_some() {
             self.admit_unscheduled(now);
+        }
+        self.advance_survey_of_all_peers(now);
+    }
+
+    /// Returns the heights at which `added_turns` changes the producer, or may, if `merged` results from it.
+    fn find_reassigned_heights(&self, merged: &Schedule, added_turns: &Schedule) -> HeightSet {
+        let turns = added_turns.get_turns();
+        let overridden = HeightSet::from_turns(&merged.list_overriding_turns(added_turns));
+        let reassigned = HeightSet::from_turns(turns).difference(&overridden);
+        let reassigned = reassigned.difference(&self.chain.find_matching_heights(turns));
+        match self.retention.is_archive {
+            true => reassigned,
+            false => reassigned.intersection(&HeightSet::from_turns(merged.get_turns())),
         }
     }
 
@@ -125,10 +197,18 @@ impl CommitmentStore {
         self.chain.remove_open_recent_headers();
     }
 
-    fn apply_schedule_change(&mut self, now: Timestamp, heights: Heights, previous: &Schedule) {
-        for key in self.table.list_keys(heights) {
-            let was_scheduled = previous.get_producer(key.height) == Some(key.producer);
-            if was_scheduled == self.chain.is_scheduled(&key) {
+    /// `previous_producers` has the keys with a header or an entry whose producer may have changed.
+    fn apply_schedule_change(
+        &mut self,
+        now: Timestamp,
+        mut previous_producers: Vec<(CommitmentKey, Option<PublicKey>)>,
+    ) {
+        previous_producers.retain(|(key, it)| *it != self.chain.get_producer(key.height));
+        for &(key, previous_producer) in &previous_producers {
+            let was_scheduled = previous_producer == Some(key.producer);
+            if was_scheduled == self.chain.is_scheduled(&key)
+                || self.table.get_entry(&key).is_none()
+            {
                 continue;
             }
             self.table.clear_digests();
@@ -141,16 +221,20 @@ impl CommitmentStore {
             }
             self.outputs.push_back(Output::BlockChanged(key.get_block()));
         }
-        for key in self.chain.list_headers(heights).collect::<Vec<_>>() {
-            if previous.get_producer(key.height) != self.get_schedule().get_producer(key.height) {
+        for (key, _) in previous_producers {
+            if self.chain.has_header(&key) {
                 self.query_block(now, key);
             }
         }
     }
 
-    fn finalize_heights(&mut self, heights: Heights) {
+    fn finalize_heights(&mut self, now: Timestamp, heights: Heights) {
         for key in self.list_known_keys(heights) {
-            self.discard_tentative(key);
+            if !self.retention.is_archive {
+                self.discard_tentative(key);
+            } else if self.table.has_tentative_choice(&key) {
+                self.survey.add_tentative_key(now, key);
+            }
             // A final choice with a tombstone would count as recalled.
             if self.table.get_choice(&key).is_some() {
                 self.outputs.extend(self.tombstones.remove_tombstone(&key).map(Output::Persist));
@@ -168,7 +252,7 @@ impl CommitmentStore {
     }
 
     /// Lists the keys at `heights` that have a header or an entry.
-    fn list_known_keys(&self, heights: Heights) -> Vec<CommitmentKey> {
+    pub(super) fn list_known_keys(&self, heights: Heights) -> Vec<CommitmentKey> {
         let headers = self.chain.list_headers(heights);
         let headers = headers.filter(|key| self.table.get_entry(key).is_none());
         headers.chain(self.table.list_keys(heights)).collect()

@@ -8,7 +8,7 @@ use witness_wire::{BUCKET_HEIGHT_COUNT, BlockId, SyncReply};
 
 use super::repair::{RETRY_US, Repair};
 use super::segments::{check_full_page, list_live_segments};
-use super::session::{RequestKind, Session};
+use super::session::{OpenRequest, RequestKind, Session};
 use super::*;
 use crate::heights::Heights;
 use crate::limits::{SEGMENT_BURST_SIGNATURES, SEGMENT_SIGNATURES_PER_S};
@@ -139,6 +139,41 @@ impl SyncClient {
                 outputs.push_back(Output::Send(peer, StoreMessage::SyncRequest(request.clone())));
             }
         }
+    }
+
+    /// Returns the use of the budget of `peer`, if it has no open request.
+    pub fn find_idle_budget_percent(&self, now: Timestamp, peer: PeerKey) -> Option<u64> {
+        let session = self.sessions.get(peer).filter(|it| it.open_requests.is_empty())?;
+        Some(self.accounts.get(&session.identity).map_or(0, |it| it.budget.get_used_percent(now)))
+    }
+
+    /// Notes a `request` of the survey, which the caller sends.
+    pub fn open_survey_request(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        request: SyncRequest,
+        entry_count: usize,
+    ) {
+        let session = &mut self.sessions[peer];
+        let account = self.accounts.entry(session.identity).or_default();
+        account.budget.charge(now, compute_request_cost(&request));
+        // It is the first open request, so no timeout starts at its `sent_at`.
+        let (kind, (heights, sent_at)) = (RequestKind::Survey, Default::default());
+        session.open_requests.push_back(OpenRequest {
+            kind,
+            request,
+            heights,
+            sent_at,
+            entry_count,
+        });
+    }
+
+    /// Returns the blocks at which the reply to the oldest open request may end, if that is of the survey.
+    pub fn find_survey_blocks(&self, peer: PeerKey) -> Option<std::ops::Range<BlockId>> {
+        let open = self.sessions.get(peer)?.open_requests.front()?;
+        let blocks = BlockId::build_first(open.request.first_height)..open.request.last_block;
+        (open.kind == RequestKind::Survey).then_some(blocks)
     }
 
     /// Returns the kind of the oldest open request to `peer`.

@@ -14,7 +14,6 @@ use super::{
 use crate::height_set::HeightSet;
 use crate::heights::Heights;
 use crate::limits::*;
-use crate::schedule_heights::ScheduleHeights;
 use crate::unscheduled::Unscheduled;
 use crate::{CommitmentKey, Equivocation};
 
@@ -48,7 +47,7 @@ impl Page {
         } else {
             SYNC_PAGE_SIGNATURES_MAX
         };
-        page.shared_heights = chain.get_schedule().find_matching_heights(request.get_turns());
+        page.shared_heights = chain.find_matching_heights(request.get_turns());
         page.add_entries(request, count_max, state);
 
         let is_requested = |key: &CommitmentKey| {

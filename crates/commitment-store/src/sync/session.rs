@@ -39,6 +39,8 @@ pub(crate) enum RequestKind {
     /// Repair of a few heights.
     Query,
     Repair,
+    /// For an archive's final heights. It is sent only while no other request is open.
+    Survey,
 }
 
 impl RequestKind {
@@ -152,6 +154,7 @@ impl Session {
                         if kind == RequestKind::Live { ITEM_LIMIT_MIN } else { self.item_limit };
                     segments::build_request(&mut heights, &self.identity, item_limit, state)?
                 }
+                RequestKind::Survey => return None,
                 _ if !may_repair => return None,
                 RequestKind::Repair if !self.pending_heights.is_empty() => return None,
                 RequestKind::Query | RequestKind::Repair => {

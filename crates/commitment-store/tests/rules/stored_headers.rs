@@ -80,3 +80,16 @@ fn new_epoch_removes_the_stored_headers_above_its_finality() {
     network.call_store(1, |store, now| store.update_chain(now, &view)).unwrap();
     assert_eq!(list_stored_heights(&network, 1), [1, 2]);
 }
+
+#[test]
+fn full_table_evicts_the_oldest_post_and_no_header_of_a_held_body() {
+    let mut network = Network::configure_line(2);
+    network.hosts[1].config.commitment_count_max = 64;
+    let (mut network, held) = (network.start(), sign_block(20));
+    network.publish_block(held);
+    network.add_header(1, &held);
+    network.call_store(1, |store, _| store.set_body_held(held.commitment.compute_id(), true));
+    (101..=300).chain(1..=10).for_each(|height| network.add_header(1, &sign_block(height)));
+    let expected = Vec::from_iter((1..=10).chain([20]).chain(183..=300));
+    assert_eq!(list_stored_heights(&network, 1), expected);
+}

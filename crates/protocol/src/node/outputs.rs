@@ -103,7 +103,6 @@ impl<S: ChunkScheme> Node<S> {
                     self.timelines.record_acceptance(now, servable.get_id());
                     self.transfers.update_priorities(now, &self.store);
                     self.store_body(servable.get_id());
-                    self.queue_backfill(now, servable.get_commitment().into());
                 }
                 StoreOutput::Discarded(id) => {
                     self.timelines.remove_timeline(&id);
@@ -117,6 +116,7 @@ impl<S: ChunkScheme> Node<S> {
                     self.transfers.update_priorities(now, &self.store)
                 }
                 StoreOutput::BlockChanged(block) => {
+                    self.update_backfill(now, block.height);
                     self.report_state(block);
                     self.actions.push_back(Action::ChunksReadable(block));
                 }
@@ -184,7 +184,7 @@ impl<S: ChunkScheme> Node<S> {
                 }
                 TransferOutput::BodyChanged(id) => {
                     self.report_body(id);
-                    self.update_backfill(now, &id);
+                    self.handle_archived_body_change(now, &id);
                 }
                 TransferOutput::PeerOverdue(peer, id) => {
                     let identity = self.peers.get_identity(peer);

@@ -12,6 +12,7 @@ impl<S: ChunkScheme> Node<S> {
         if self.store.add_header(now, posted) {
             self.handle_new_header(now, posted.get_header());
         }
+        self.record_archive_header(now, &posted);
         self.route_outputs(now);
     }
 
@@ -22,7 +23,6 @@ impl<S: ChunkScheme> Node<S> {
         self.peers.set_height(now, header.height);
         self.timelines.record_header(now, header);
         self.transfers.record_header(&header.producer);
-        self.queue_backfill(now, BlockId { height: header.height, block_hash: header.block_hash });
         self.transfers.fetch_if_missed(
             now,
             BlockId { height: header.height, block_hash: header.block_hash },

@@ -38,6 +38,16 @@ impl<S: ChunkScheme> Node<S> {
         self.update_chain_with_headers(now, update, Vec::new())
     }
 
+    /// Fails if [`Self::update_chain`] would.
+    pub fn check_chain_update(&self, update: &ChainView) -> Result<(), ChainError> {
+        self.store.check_chain_update(update)
+    }
+
+    /// Returns the scheduled producer, also in the turns that have left an archive's view.
+    pub fn get_producer(&self, height: u64) -> Option<witness_commitment::PublicKey> {
+        self.store.get_producer(height)
+    }
+
     /// Like [`Self::update_chain`]. The roots of `headers` apply before the view permits any choice.
     pub fn update_chain_with_headers(
         &mut self,
@@ -46,12 +56,8 @@ impl<S: ChunkScheme> Node<S> {
         mut headers: Vec<PostedHeader>,
     ) -> Result<Vec<VersionedTurn>, ChainError> {
         let previous = self.get_chain_view().clone();
-        let lowered = self.lower_finality(update);
-        let applied = lowered.as_ref().unwrap_or(update);
-        let overriding_turns = self.store.update_chain_with_headers(now, applied, &mut headers)?;
-        if lowered.is_some() {
-            self.defer_finality(update);
-        }
+        let posted_headers = if self.is_archive() { headers.clone() } else { Vec::new() };
+        let overriding_turns = self.store.update_chain_with_headers(now, update, &mut headers)?;
         if *self.get_chain_view() != previous {
             self.handle_view_change(now, &previous);
         } else {
@@ -59,6 +65,7 @@ impl<S: ChunkScheme> Node<S> {
             self.send_chain_updates();
         }
         headers.iter().for_each(|header| self.handle_new_header(now, header.get_header()));
+        posted_headers.iter().for_each(|header| self.record_archive_header(now, header));
         self.route_outputs(now);
         Ok(overriding_turns)
     }

@@ -11,7 +11,7 @@ use crate::harness::*;
 const DISTANT_FINALITY: u64 = 5000;
 
 /// Puts `block` on the disk of a stopped node.
-fn store_block(network: &mut Network, node: usize, block: &Block) {
+pub fn store_block(network: &mut Network, node: usize, block: &Block) {
     network.commitments.insert(block.get_commitment_id(), block.get_commitment());
     let host = &mut network.hosts[node];
     host.stored.apply_record(Record::Store(StoreRecord::Commitment(*block.announcement)));
@@ -20,7 +20,7 @@ fn store_block(network: &mut Network, node: usize, block: &Block) {
 }
 
 /// Reads `blocks` in order as the API does, for up to `timeout_ms`. Returns how many it has read.
-fn read_range(network: &mut Network, node: usize, blocks: &[Block], timeout_ms: u64) -> usize {
+pub fn read_range(network: &mut Network, node: usize, blocks: &[Block], timeout_ms: u64) -> usize {
     blocks.iter().for_each(|block| network.submit_header(node, block));
     let ids = Vec::from_iter(blocks.iter().map(Block::get_block_id));
     let mut read_count = 0;
@@ -38,7 +38,7 @@ fn read_range(network: &mut Network, node: usize, blocks: &[Block], timeout_ms: 
     read_count
 }
 
-fn generate_blocks(last_height: u64, witness_len: usize) -> Vec<Block> {
+pub fn generate_blocks(last_height: u64, witness_len: usize) -> Vec<Block> {
     (1..=last_height).map(|height| Block::new(PRODUCER, height, witness_len)).collect()
 }
 
@@ -163,8 +163,9 @@ fn archive_fetches_the_witnesses_of_final_headers_and_counts_those_that_nobody_h
     network.call_node(2, |core, now| core.update_roster(now, Arc::new(roster))).unwrap();
     blocks.iter().for_each(|block| network.submit_header(2, block));
     network.advance_time(15_000);
-    let expected =
-        HistoryReport { oldest_height: Some(1), archive: true, missing_witness_count: Some(10) };
+    let unknown_count = DISTANT_FINALITY as usize - blocks.len();
+    let missing_witness_count = Some(unknown_count + 10);
+    let expected = HistoryReport { oldest_height: Some(1), archive: true, missing_witness_count };
     assert_eq!(network.get_node(2).describe_history(), expected);
 
     // A later attempt finds what a peer has since imported.
@@ -172,7 +173,7 @@ fn archive_fetches_the_witnesses_of_final_headers_and_counts_those_that_nobody_h
     blocks[30..].iter().for_each(|block| store_block(&mut network, 1, block));
     network.start_node(1);
     network.advance_time(25_000);
-    assert_eq!(network.get_node(2).describe_history().missing_witness_count, Some(0));
+    assert_eq!(network.get_node(2).describe_history().missing_witness_count, Some(unknown_count));
     assert_eq!(network.hosts[2].stored_bodies.len(), blocks.len());
 }
 
@@ -198,7 +199,7 @@ fn restart_verifies_few_signatures_of_final_blocks_with_headers() {
 }
 
 /// Returns three running nodes, of which node 2 is an archive.
-fn start_with_archive() -> Network {
+pub fn start_with_archive() -> Network {
     let mut network = Network::configure_managed(3);
     let mut roster = Roster::clone(&Network::build_roster(2, 0..3));
     roster.nodes[2].is_archive = true;
@@ -208,7 +209,7 @@ fn start_with_archive() -> Network {
     network.start()
 }
 
-fn finalize_height(network: &mut Network, node: usize, height: u64) {
+pub fn finalize_height(network: &mut Network, node: usize, height: u64) {
     network.call_node(node, |core, now| core.set_finalized_height(now, height));
 }
 
@@ -218,8 +219,9 @@ fn archive_fetches_the_heights_that_became_final_while_it_was_disconnected() {
     finalize_height(&mut network, 2, 0);
     (0..2).for_each(|node| network.crash_node(node));
     finalize_height(&mut network, 2, 25);
+    assert_eq!(network.get_node(2).get_chain_view().finalized_height, Some(25));
     network.advance_time(70_000);
-    assert_eq!(network.get_node(2).get_chain_view().finalized_height, Some(0));
+    assert_eq!(network.get_node(2).describe_history().missing_witness_count, None);
     for node in 0..2 {
         blocks.iter().for_each(|block| store_block(&mut network, node, block));
         network.hosts[node].stored.store.finalized_height = Some(25);
@@ -227,10 +229,8 @@ fn archive_fetches_the_heights_that_became_final_while_it_was_disconnected() {
     }
     network.advance_time(30_000);
     assert_eq!(network.hosts[2].stored_bodies.len(), blocks.len());
-    assert_eq!(network.get_node(2).get_chain_view().finalized_height, Some(20));
     // Nobody has a block at the other heights.
-    network.advance_time(70_000);
-    assert_eq!(network.get_node(2).get_chain_view().finalized_height, Some(25));
+    assert_eq!(network.get_node(2).describe_history().missing_witness_count, Some(5));
 }
 
 #[test]
@@ -252,7 +252,7 @@ fn archive_that_has_missed_a_rollback_fetches_the_new_branch() {
     network.call_node(2, |core, now| core.update_chain(now, &view)).unwrap();
     network.advance_time(15_000);
     assert!(network.hosts[2].stored_bodies.contains_key(&block.get_commitment_id()));
-    assert_eq!(network.get_state(2, &abandoned), WitnessState::AwaitingHeader);
+    assert_eq!(network.get_state(2, &block), WitnessState::AwaitingHeader);
     assert_eq!(network.get_node(2).get_chain_view().finalized_height, Some(1));
 }
 

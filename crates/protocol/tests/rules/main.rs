@@ -1,6 +1,7 @@
 //! The protocol's rules, on real nodes with real bytes in virtual time. A test's name is the rule.
 
 mod adversaries;
+mod archives;
 mod blame;
 mod budgets;
 mod commitments;

@@ -9,12 +9,16 @@ use axum::extract::State;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
+use tokio::sync::OwnedMutexGuard;
 use witness_client::types::{ChainBody, ChainRequest, FinalizedBody, RosterResult, ScheduleBody};
-use witness_protocol::{ChainView, PostedHeader, Roster, RosterError, ScheduleUpdate};
+use witness_protocol::{
+    ChainView, PostedHeader, Roster, RosterError, ScheduleUpdate, VersionedTurn,
+};
 
 use super::extract::{JsonBody, NoFields, Query, parse_json};
 use super::{Api, ApiError, ApiState, Cause, run_blocking};
 use crate::engine_handle::RelayNode;
+use crate::panics::spawn_task;
 
 /// Headers applied in one hold of the core's lock, so that a long list does not stall the driver.
 const HEADERS_PER_UPDATE: usize = 256;
@@ -37,37 +41,78 @@ pub(super) struct EpochQuery {
 }
 
 impl Api {
-    /// Merges `update` into the relay's view, and returns the result once it is on disk.
-    async fn update_chain(
+    /// Merges `update` into the relay's view. Returns the turns that stay in force against it.
+    fn merge_view(
         &self,
-        update: ChainView,
+        update: &ChainView,
         headers: Vec<PostedHeader>,
         may_raise_epoch: bool,
-    ) -> Result<ChainBody, ApiError> {
-        let (not_applied, view) = self.relay.engine.update_node(|node, now| {
+    ) -> Result<Vec<VersionedTurn>, ApiError> {
+        let not_applied = self.relay.engine.update_node(|node, now| {
             if !may_raise_epoch {
                 node.get_chain_view().check_epoch(update.epoch)?;
             }
-            let result = node.update_chain_with_headers(now, &update, headers);
-            result.map(|turns| (turns, node.get_chain_view().clone()))
+            node.update_chain_with_headers(now, update, headers)
         })?;
         self.relay.waiters.wake_all();
+        Ok(not_applied)
+    }
+
+    /// Like [`Self::merge_view`], with finality raised in steps. It releases `view_lock` once the rest of
+    /// `update` has applied, and returns when all is on disk.
+    async fn update_chain(
+        &self,
+        view_guard: OwnedMutexGuard<()>,
+        mut update: ChainView,
+        mut headers: Vec<PostedHeader>,
+        may_raise_epoch: bool,
+    ) -> Result<ChainBody, ApiError> {
+        let finality = ChainView { roster_version: None, ..update.with_turns(Vec::new()) };
+        let engine = &self.relay.engine;
+        let find_step = || engine.query_node(|node| find_finality_step(node, &finality));
+        // A higher epoch removes the headers that precede it, so it takes all in one hold of the core's lock.
+        if (headers.len() > HEADERS_PER_UPDATE || find_step().is_some())
+            && engine.query_node(|node| node.get_chain_view().epoch) == update.epoch
+        {
+            engine.query_node(|node| node.check_chain_update(&update))?;
+            // Every root precedes the view, which lets an emptied relay make choices.
+            self.add_headers(update.epoch, &std::mem::take(&mut headers)).await?;
+            update.finalized_height = find_step().or(update.finalized_height);
+        }
+        let not_applied = self.merge_view(&update, headers, may_raise_epoch)?;
+        drop(view_guard);
+        while update.finalized_height != finality.finalized_height {
+            // The last step reports the error.
+            _ = self.sync_records().await;
+            update = ChainView {
+                finalized_height: find_step().or(finality.finalized_height),
+                ..finality.clone()
+            };
+            self.merge_view(&update, Vec::new(), false)?;
+        }
+        let view = engine.query_node(|node| node.get_chain_view().clone());
         self.sync_records().await?;
         Ok(ChainBody { view: view.into(), not_applied })
     }
 
-    pub(super) async fn apply_chain_view(
-        &self,
+    /// Applies `view` and `headers` wholly or not at all, also if the caller is cancelled.
+    async fn apply_update(
+        self: Arc<Self>,
         view: ChainView,
-        mut headers: Vec<PostedHeader>,
+        headers: Vec<PostedHeader>,
+        may_raise_epoch: bool,
     ) -> Result<ChainBody, ApiError> {
-        // Every root precedes the view, which lets an emptied relay make choices. A higher epoch removes
-        // the headers that precede it, so it takes all in its own hold of the lock.
-        if self.relay.engine.query_node(|node| node.get_chain_view().epoch) == view.epoch {
-            let last_batch = headers.split_off(headers.len().saturating_sub(HEADERS_PER_UPDATE));
-            self.add_headers(view.epoch, &std::mem::replace(&mut headers, last_batch)).await?;
-        }
-        self.update_chain(view, headers, true).await
+        let guard = self.view_lock.clone().lock_owned().await;
+        let update = async move { self.update_chain(guard, view, headers, may_raise_epoch).await };
+        spawn_task(update).await.expect("an update of the chain view panicked")
+    }
+
+    pub(super) async fn apply_chain_view(
+        self: Arc<Self>,
+        view: ChainView,
+        headers: Vec<PostedHeader>,
+    ) -> Result<ChainBody, ApiError> {
+        self.apply_update(view, headers, true).await
     }
 
     pub(super) async fn apply_headers(
@@ -75,6 +120,8 @@ impl Api {
         epoch: u64,
         headers: &[PostedHeader],
     ) -> Result<(), ApiError> {
+        // The headers of a view whose client has gone must not replace these.
+        drop(self.view_lock.lock().await);
         self.relay.engine.query_node(|node| node.get_chain_view().check_epoch(epoch))?;
         if self.add_headers(epoch, headers).await? {
             self.sync_records().await?;
@@ -110,6 +157,12 @@ impl Api {
         }
         Ok(has_correction)
     }
+}
+
+/// Returns the next finality on the way to that of `view`, unless one commit can reach it.
+fn find_finality_step(node: &RelayNode, view: &ChainView) -> Option<u64> {
+    let height = node.find_open_header_height(HEADERS_PER_FINALIZATION);
+    height.filter(|it| Some(*it) < view.finalized_height)
 }
 
 async fn parse_long_json<T: Send + 'static>(
@@ -151,7 +204,7 @@ pub(super) async fn put_schedule(
     Query(EpochQuery { epoch }): Query<EpochQuery>,
     JsonBody(update): JsonBody<ScheduleUpdate>,
 ) -> Result<Json<ScheduleBody>, ApiError> {
-    api.update_chain(ChainView::from_schedule(epoch, &update), Vec::new(), false)
+    api.apply_update(ChainView::from_schedule(epoch, &update), Vec::new(), false)
         .await
         .map(describe_schedule)
 }
@@ -208,17 +261,7 @@ pub(super) async fn put_finalized(
     Query(EpochQuery { epoch }): Query<EpochQuery>,
     JsonBody(FinalizedBody { height }): JsonBody<FinalizedBody>,
 ) -> Result<Json<FinalizedBody>, ApiError> {
-    let finalize =
-        |height| api.update_chain(ChainView::from_finality(epoch, height), Vec::new(), false);
-    // A height above the schedule is refused, and must change nothing.
-    let find_step = |node: &RelayNode| {
-        let is_valid = Some(height) <= node.get_schedule().get_last_height();
-        node.find_open_header_height(HEADERS_PER_FINALIZATION).filter(|it| is_valid && *it < height)
-    };
-    while let Some(step_height) = api.relay.engine.query_node(find_step) {
-        finalize(step_height).await?;
-    }
-    let body = finalize(height).await?;
+    let body = api.apply_update(ChainView::from_finality(epoch, height), Vec::new(), false).await?;
     Ok(Json(FinalizedBody { height: body.view.finalized_height.unwrap_or(height) }))
 }
 

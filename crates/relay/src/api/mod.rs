@@ -88,6 +88,8 @@ struct Api {
     disk_read_slots: Arc<Semaphore>,
     read_ahead_slots: Arc<Semaphore>,
     sync_slots: Arc<Semaphore>,
+    /// Held from the validation of a chain view until it has applied.
+    view_lock: Arc<tokio::sync::Mutex<()>>,
     read_priority: ReadPriority,
     read_times: ReadTimes,
     pauses: Pauses,
@@ -148,6 +150,7 @@ pub(crate) fn start_api(config: &Config, relay: Arc<RelayState>) -> anyhow::Resu
         disk_read_slots: Arc::new(Semaphore::new(stored_body::DISK_READS_MAX)),
         read_ahead_slots: Arc::new(Semaphore::new(stored_body::READ_AHEAD_BATCHES_MAX)),
         sync_slots: Arc::new(Semaphore::new(sync::SYNC_CALLS_MAX)),
+        view_lock: Arc::default(),
         read_priority: ReadPriority::default(),
         read_times: ReadTimes::default(),
         pauses: Pauses::default(),

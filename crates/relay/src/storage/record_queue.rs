@@ -113,6 +113,10 @@ impl RecordQueue {
                 StoreRecord::CaughtUp | StoreRecord::CaughtUpFromEmpty | StoreRecord::DataLost => {
                     vec![CATCH_UP_KEY.to_owned()]
                 }
+                StoreRecord::SurveyedHeights(_) => vec!["surveyed_heights".to_owned()],
+                StoreRecord::FinalTurn { epoch, turn } => {
+                    vec![format!("final_turn/{:020}/{epoch}/{}", turn.first_height, turn.version)]
+                }
                 StoreRecord::UntrackedHeight(_) => vec![UNTRACKED_KEY.to_owned()],
                 StoreRecord::Expired { producer, .. } => vec![format!("expired/{producer}")],
             },

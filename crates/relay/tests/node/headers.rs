@@ -169,3 +169,36 @@ async fn backlog_of_headers_is_finalized_whole_or_not_at_all() {
     client.put_finalized(4000).await.unwrap();
     assert_eq!(get_finalized_height().await, Some(4000));
 }
+
+/// Returns headers for the heights 1 to `count`, of which the first is that of `block`.
+fn build_headers(block: &Block, count: u64) -> Vec<PostedHeader> {
+    (1..=count).map(|height| Header { height, ..block.get_header() }.into()).collect()
+}
+
+#[tokio::test]
+async fn refused_view_applies_none_of_its_many_headers() {
+    let (network, block) = (Network::start_line(1).await, Block::generate(1, 10));
+    network[0].publish_witness(&block).await.unwrap();
+    let view = build_view(0, Some(u64::MAX));
+    let result = network[0].client.put_chain_with_headers(view, build_headers(&block, 3000)).await;
+    assert_eq!(result.unwrap_err().code(), Some("finality_above_schedule"));
+    assert_eq!(network[0].get_state(&block).await, Some(WitnessState::AwaitingHeader));
+}
+
+#[tokio::test]
+async fn view_applies_wholly_although_its_client_resets_the_connection() {
+    let (network, block) = (Network::start_line(1).await, Block::generate(1, 10));
+    let (node, mut body) = (&network[0], serde_json::json!(build_view(0, Some(5000))));
+    body["headers"] = serde_json::json!(build_headers(&block, 30_000));
+    let body = body.to_string();
+    let head = format!("Content-Type: application/json\r\nContent-Length: {}\r\n", body.len());
+    let mut stream = node.send_head("PUT /v1/chain", &head).await;
+    tokio::io::AsyncWriteExt::write_all(&mut stream, body.as_bytes()).await.unwrap();
+    let get_status = async || node.client.get_status().await.unwrap();
+    wait_until("a header has applied", async || get_status().await.header_height.is_some()).await;
+    stream.set_zero_linger().unwrap();
+    drop(stream);
+    wait_until("the view has applied", async || get_status().await.finalized_height == Some(5000))
+        .await;
+    assert_eq!(get_status().await.header_height, Some(30_000));
+}

@@ -1,26 +1,23 @@
-//! An archive's backfill, and the finality that it defers until it knows each block.
+//! Which witnesses an archive lacks, and its attempts to fetch them.
+//!
+//! The store's survey supplies every commitment that the scheduled producer has signed at a final height.
+//! The archive cannot tell which of them is the chain's, so it stores all. A height is complete once it is
+//! surveyed, has a block, and each of its blocks has a file.
 
+use rangemap::RangeInclusiveSet;
 use witness_commitment::CommitmentId;
 use witness_commitment_store::BodyState;
-use witness_primitives::SECOND_US;
 
 use super::PREFETCH_BLOCKS_MAX;
-use crate::backfill::Backfill;
+use crate::backfill::{Backfill, Replacement};
 use crate::holdings::Holders;
 use crate::*;
 
-/// An archive catches up on this many final heights after a start: half of the commitment store.
-const BACKFILL_HEIGHT_COUNT: u64 = limits::COMMITMENTS_MAX as u64 / 2;
-/// An archive with peers defers finality this long at a height of which it knows no block.
-const GAP_TIMEOUT_US: u64 = 60 * SECOND_US;
-
-/// Runs while an archive's finality is at `finalized_height`, below a height without a known block.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct GapTimer {
-    finalized_height: Option<u64>,
-    /// The validator's finality when the timer started.
-    target_height: u64,
-    expires_at: Timestamp,
+#[derive(Debug, Default)]
+pub(super) struct Archive {
+    backfill: Backfill,
+    /// The heights with a block that is stored, or is in `backfill`.
+    known_heights: RangeInclusiveSet<u64>,
 }
 
 impl<S: ChunkScheme> Node<S> {
@@ -40,140 +37,154 @@ impl<S: ChunkScheme> Node<S> {
 
     pub(super) fn enable_archive(&mut self, now: Timestamp) {
         if !self.is_archive() {
-            self.history.backfill = Some(Backfill::default());
+            self.history.archive = Some(Archive::default());
             self.update_retained_count();
-            for block in Vec::from_iter(self.store.list_known_blocks()) {
-                self.queue_backfill(now, block);
+            for height in Vec::from_iter(self.store.list_known_heights()) {
+                self.update_backfill(now, height);
             }
+            self.store.set_oldest_height(self.find_first_archived_height());
         }
     }
 
     pub fn is_archive(&self) -> bool {
-        self.history.backfill.is_some()
+        self.history.archive.is_some()
     }
 
-    /// Returns `None` instead of 0 while an archive is still learning which blocks exist.
+    /// Returns the lowest height at which an archive knows a block or has a file.
+    fn find_first_archived_height(&self) -> Option<u64> {
+        let known_height =
+            self.history.archive.as_ref()?.known_heights.first().map(|it| *it.start());
+        let stored = self.transfers.list_stored_at(0..=u64::MAX).take(1);
+        stored.map(|id| id.height).chain(known_height).min()
+    }
+
+    /// Counts the known blocks without a file, and the final heights above the oldest block that have none.
+    /// Returns `None` instead of 0 while the peers may know further blocks.
     pub(super) fn count_missing_witnesses(&self) -> Option<usize> {
-        let Some(backfill) = &self.history.backfill else { return Some(0) };
+        let Some(archive) = &self.history.archive else { return Some(0) };
+        let finalized_height = self.store.get_finalized_height();
         // The latest header may precede its commitment.
         let latest_height = self.store.get_header_height();
         let headers = self.store.list_headers(latest_height.unwrap_or(u64::MAX));
         let awaited_blocks = (headers.take_while(|header| Some(header.height) == latest_height))
             .map(|header| BlockId { height: header.height, block_hash: header.block_hash })
             .filter(|block| self.store.find_choice_id(*block).is_none());
-        let count = backfill.count_missing(self.transfers.list_live_blocks().chain(awaited_blocks));
-        let knows_all_blocks =
-            self.store.get_waiting_for().is_none() && self.history.deferred_finality.is_none();
-        (count > 0 || knows_all_blocks).then_some(count)
+        let live_blocks = (self.transfers.list_live_blocks().chain(awaited_blocks))
+            .filter(|block| Some(block.height) > finalized_height);
+        let mut count = archive.backfill.count_missing(live_blocks);
+        if let Some((first, last)) = self.find_first_archived_height().zip(finalized_height)
+            && first <= last
+        {
+            for gap in archive.known_heights.gaps(&(first..=last)) {
+                count = count.saturating_add((gap.end() - gap.start()) as usize).saturating_add(1);
+            }
+        }
+        (count > 0 || self.store.is_survey_complete()).then_some(count)
     }
 
-    /// Makes an archive fetch the witness of `block`, unless it is stored now or by then.
-    pub(in crate::node) fn queue_backfill(&mut self, now: Timestamp, block: BlockId) {
-        let Some(backfill) = &mut self.history.backfill else { return };
-        // Reconciliation is still closing the gap.
-        self.history.gap_timer.take_if(|timer| block.height <= timer.target_height);
-        if !self.store.find_choice_id(block).is_some_and(|id| self.transfers.is_stored(&id)) {
-            backfill.add_block(now, block);
-        } else if backfill.remove_block(block) {
-            self.release_prefetch(now, block);
+    fn is_block_stored(&self, block: BlockId) -> bool {
+        self.store.find_accepted_id(block).is_some_and(|id| self.transfers.is_stored(&id))
+    }
+
+    /// Makes an archive fetch exactly those blocks at `height` that may be on the chain and have no file.
+    pub(in crate::node) fn update_backfill(&mut self, now: Timestamp, height: u64) {
+        let Some(mut archive) = self.history.archive.take() else { return };
+        let mut blocks = self.store.list_candidate_blocks(height);
+        match blocks.is_empty() {
+            true => archive.known_heights.remove(height..=height),
+            false => archive.known_heights.insert(height..=height),
+        }
+        blocks.retain(|block| !self.is_block_stored(*block));
+        for block in archive.backfill.list_blocks_at(height) {
+            if !blocks.contains(&block) {
+                archive.backfill.remove_block(block);
+                self.release_prefetch(now, block);
+            }
+        }
+        for block in blocks {
+            archive.backfill.add_block(now, block);
+            let replacement = archive.backfill.get_replacement(block);
+            // A later header above finality does not show that no reorg has brought a signed block back.
+            let is_abandoned = replacement.is_some_and(|it| {
+                self.is_block_stored(it.block)
+                    && (it.is_final || self.store.find_choice_id(block).is_none())
+            });
+            archive.backfill.set_abandoned(block, is_abandoned);
+        }
+        self.history.archive = Some(archive);
+    }
+
+    /// Call it for each posted header, also for a repeated one.
+    pub(in crate::node) fn record_archive_header(&mut self, now: Timestamp, header: &PostedHeader) {
+        let block = BlockId { height: header.height, block_hash: header.block_hash };
+        // An earlier header of the same call may not be in the backfill yet.
+        self.update_backfill(now, block.height);
+        if let Some(archive) = &mut self.history.archive {
+            let is_final = Some(block.height) <= self.store.get_finalized_height();
+            archive.backfill.record_header(Replacement { block, is_final });
+            self.update_backfill(now, block.height);
         }
     }
 
     /// Call it when the body of `id` has changed, because the disk cache may have stored or lost it.
-    pub(in crate::node) fn update_backfill(&mut self, now: Timestamp, id: &CommitmentId) {
-        if let Some(announcement) = self.is_archive().then(|| self.find_announcement(id)).flatten()
-        {
-            self.queue_backfill(now, (&announcement.commitment).into());
-        }
-    }
-
-    /// Returns the blocks that an archive fetches now.
-    pub(super) fn select_backfill(
+    pub(in crate::node) fn handle_archived_body_change(
         &mut self,
         now: Timestamp,
-        backfill: &mut Backfill,
-    ) -> Vec<BlockId> {
+        id: &CommitmentId,
+    ) {
+        if let Some(archive) = &mut self.history.archive
+            && self.transfers.is_stored(id)
+            && !archive.backfill.list_blocks_at(id.height).is_empty()
+        {
+            archive.backfill.retry_unwritten(now);
+        }
+        self.update_backfill(now, id.height);
+    }
+
+    /// Starts and continues the attempts that are due.
+    pub(super) fn run_backfill(&mut self, now: Timestamp) {
+        let Some(archive) = &mut self.history.archive else { return };
+        for block in archive.backfill.list_due(now, PREFETCH_BLOCKS_MAX) {
+            self.remove_abandoned_header(block);
+            // The store reports no eviction of a header or a commitment.
+            self.update_backfill(now, block.height);
+        }
+        self.store.set_oldest_height(self.find_first_archived_height());
+        let Some(mut archive) = self.history.archive.take() else { return };
+        let backfill = &mut archive.backfill;
         let mut blocks = backfill.list_due(now, PREFETCH_BLOCKS_MAX);
         blocks.retain(|&block| {
-            let id = self.store.find_choice_id(block);
-            if id.is_some_and(|id| self.transfers.is_stored(&id))
-                || !self.store.may_be_on_chain(block)
-            {
-                self.release_prefetch(now, block);
-                backfill.remove_block(block);
-                return false;
-            }
-            let heights = block.height..=block.height;
-            let has_stored_sibling = self.transfers.list_stored_at(heights).next().is_some();
-            backfill.set_abandoned(block, id.is_none() && has_stored_sibling);
-            let has_begun = id.is_some_and(|id| {
+            let has_begun = self.store.find_choice_id(block).is_some_and(|id| {
                 self.transfers.is_downloading(&id)
                     || self.transfers.get_body_state(&id) == BodyState::Held
             });
-            let is_selected = has_begun
+            has_begun
                 || self.find_holders(now, block.height) != Holders::Unknown
-                || backfill.try_search(block);
-            if !is_selected {
-                backfill.postpone_block(now, block);
-            }
-            is_selected
+                || backfill.try_search(now, block)
         });
-        blocks
-    }
-
-    /// Returns `update` with a lower finality while an archive may lack commitments, because catch-up and
-    /// reconciliation skip final heights.
-    pub(in crate::node) fn lower_finality(&self, update: &ChainView) -> Option<ChainView> {
-        let height = update.finalized_height.filter(|_| self.is_archive())?;
-        let view = self.get_chain_view();
-        let known_last_height = view.turns.get_last_height().filter(|_| update.epoch == view.epoch);
-        let last_height = update.turns.iter().map(|turn| turn.last_height).max();
-        // The store refuses an invalid `update`, which must not become a valid one.
-        if update.epoch < view.epoch || Some(height) > last_height.max(known_last_height) {
-            return None;
-        }
-        let mut finalized_height = height.checked_sub(BACKFILL_HEIGHT_COUNT);
-        // The finality of a new epoch may be far above the height of its rollback.
-        if self.store.get_waiting_for().is_none() && update.epoch == view.epoch {
-            if self.config.is_standalone {
-                return None;
+        let block_count = self.open_prefetches(now, &blocks);
+        for &block in &blocks[..block_count] {
+            let id = self.store.find_choice_id(block);
+            // A body that the disk has lost or refused may still be in memory, and is then not downloaded.
+            if let Some(id) = id.filter(|_| !backfill.has_begun_attempt(block)) {
+                self.transfers.store_body(&id, &self.store);
             }
-            let skipped_height =
-                finalized_height.max(view.finalized_height).max(self.history.reconciled_height)?;
-            let mut heights = skipped_height.checked_add(1)?..=height;
-            finalized_height = Some(heights.find(|it| !self.store.has_block_at(*it))? - 1);
+            let has_progress = id.is_some_and(|id| self.transfers.is_downloading(&id));
+            let is_held =
+                id.is_some_and(|id| self.transfers.get_body_state(&id) == BodyState::Held);
+            backfill.record_attempt(now, block, has_progress, is_held);
         }
-        Some(ChainView { finalized_height, ..update.clone() })
+        self.history.archive = Some(archive);
     }
 
-    /// Call it once the result of [`Self::lower_finality`] for `update` is applied.
-    pub(in crate::node) fn defer_finality(&mut self, update: &ChainView) {
-        let finality = update.finalized_height.map(|height| (update.epoch, height));
-        self.history.deferred_finality = self.history.deferred_finality.max(finality);
-        if self.store.get_waiting_for().is_some() {
-            self.history.reconciled_height = self.history.deferred_finality.map(|it| it.1);
+    /// Removes the header of an abandoned `block` that nobody has seen signed, which would count as missing
+    /// again after a restart.
+    fn remove_abandoned_header(&mut self, block: BlockId) {
+        if self.history.archive.as_ref().is_some_and(|it| it.backfill.is_abandoned(block))
+            && Some(block.height) <= self.store.get_finalized_height()
+            && !self.store.is_survey_pending(block.height)
+        {
+            self.store.remove_unsigned_header(block);
         }
-    }
-
-    /// Applies the deferred finality up to the first gap that has not timed out.
-    pub(super) fn apply_deferred_finality(&mut self, now: Timestamp) {
-        let Some((epoch, target_height)) = self.history.deferred_finality.take() else { return };
-        let finalized_height = self.store.get_finalized_height();
-        let has_peers =
-            self.peers.iter_peers().any(|it| self.peers.get_role(it) != PeerRole::Observer);
-        let timer = (self.history.gap_timer)
-            .filter(|timer| has_peers && timer.finalized_height == finalized_height)
-            .unwrap_or(GapTimer {
-                finalized_height,
-                target_height,
-                expires_at: now + GAP_TIMEOUT_US,
-            });
-        if now >= timer.expires_at {
-            self.history.reconciled_height = Some(timer.target_height);
-        }
-        // A new epoch may have replaced it. What remains is deferred again.
-        _ = self.update_chain(now, &ChainView::from_finality(epoch, target_height));
-        self.history.gap_timer = self.history.deferred_finality.and(Some(timer));
-        self.history.reconciled_height = None;
     }
 }

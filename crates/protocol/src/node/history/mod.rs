@@ -9,9 +9,8 @@ use witness_commitment::VerifiedAnnouncement;
 use witness_primitives::{FrameClass, PeerKey};
 use witness_wire::{ChunkSet, HOLDINGS_PAGE_HEIGHT_COUNT, HoldingsReply, HoldingsRequest};
 
-use self::archive::GapTimer;
+use self::archive::Archive;
 pub use self::prefetch::PREFETCH_BLOCKS_MAX;
-use crate::backfill::Backfill;
 use crate::holdings::Holdings;
 use crate::*;
 
@@ -24,13 +23,7 @@ pub(super) struct History {
     retention_blocks: Option<u64>,
     /// A roster lists another node as an archive.
     has_other_archives: bool,
-    /// Present at an archive.
-    backfill: Option<Backfill>,
-    /// The epoch and the finalized height that an archive applies once it has caught up.
-    deferred_finality: Option<(u64, u64)>,
-    /// The peers have been asked for the blocks up to this height, so no gap there defers finality.
-    reconciled_height: Option<u64>,
-    gap_timer: Option<GapTimer>,
+    archive: Option<Archive>,
     /// The blocks whose downloads a prefetch has opened.
     prefetched_blocks: BTreeSet<BlockId>,
 }
@@ -120,28 +113,14 @@ impl<S: ChunkScheme> Node<S> {
 
     pub(super) fn maintain_history(&mut self, now: Timestamp) {
         let is_ready = self.store.get_waiting_for().is_none();
-        if is_ready {
-            self.apply_deferred_finality(now);
-        }
         // Until then, the peers may have a roster that makes this node an archive.
         if is_ready && let Some(height) = self.find_expired_height() {
             let ids = self.transfers.list_stored_at(0..=height).take(EXPIRED_BODIES_MAX);
             Vec::from_iter(ids).into_iter().for_each(|id| self.transfers.delete_stored(now, id));
         }
         self.update_retained_count();
-        if is_ready && let Some(mut backfill) = self.history.backfill.take() {
-            let blocks = self.select_backfill(now, &mut backfill);
-            let block_count = self.open_prefetches(now, &blocks);
-            for &block in &blocks[..block_count] {
-                let id = self.store.find_choice_id(block);
-                // A body that the disk has lost or refused may still be in memory, and is then not downloaded.
-                if let Some(id) = id.filter(|_| !backfill.has_begun_attempt(block)) {
-                    self.transfers.store_body(&id, &self.store);
-                }
-                let has_progress = id.is_some_and(|id| self.transfers.is_downloading(&id));
-                backfill.record_attempt(now, block, has_progress);
-            }
-            self.history.backfill = Some(backfill);
+        if is_ready {
+            self.run_backfill(now);
         }
     }
 
@@ -158,7 +137,7 @@ impl<S: ChunkScheme> Node<S> {
         block: BlockId,
         supplied: Option<VerifiedAnnouncement>,
     ) -> Result<VerifiedAnnouncement, WitnessState> {
-        let producer = self.get_schedule().get_producer(block.height);
+        let producer = self.get_producer(block.height);
         let key = CommitmentKey::new(block, producer.ok_or(WitnessState::AwaitingSchedule)?);
         self.store.demand_old_commitment(now, block);
         if let Some(announcement) = supplied.or_else(|| self.store.find_removed_side(&key)) {

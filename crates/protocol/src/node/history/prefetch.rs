@@ -27,7 +27,7 @@ impl<S: ChunkScheme> Node<S> {
 
     /// Like [`Self::get_state`] for a block that is being prefetched: a final commitment can still return.
     pub fn get_prefetch_state(&self, block: BlockId) -> WitnessState {
-        match (self.get_state(block), self.get_schedule().get_producer(block.height)) {
+        match (self.get_state(block), self.get_producer(block.height)) {
             (WitnessState::Pruned, None) => WitnessState::AwaitingSchedule,
             (WitnessState::Pruned, _) if !self.store.has_header(block) => {
                 WitnessState::AwaitingHeader
