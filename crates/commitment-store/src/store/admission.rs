@@ -313,7 +313,7 @@ impl CommitmentStore {
         let is_late = self.chain.is_finalized(key.height);
         self.table.insert_proof(proof, is_late);
         if self.table.has_tentative_choice(&key) {
-            self.outputs.extend(self.table.remove_choice(key).map(Output::Discarded));
+            self.outputs.extend(self.table.remove_choice(key).map(Output::Withdrawn));
         }
         let build_record =
             if is_late { StoreRecord::LateEquivocation } else { StoreRecord::Equivocation };

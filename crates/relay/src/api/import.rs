@@ -39,7 +39,7 @@ pub(super) async fn import_witness(
     let (producer, len_max, expired_height, chain_id) = api.relay.engine.query_node(|node| {
         let (producer, chain_id) =
             (node.get_schedule().get_producer(height), node.get_config().chain_id.clone());
-        (producer, node.get_import_len_max(block), node.find_expired_height(), chain_id)
+        (producer, node.get_import_len_max(block), node.find_expired_import_height(), chain_id)
     });
     let producer = producer
         .ok_or_else(|| ApiError::commitment_not_available(WitnessState::AwaitingSchedule, None))?;
@@ -53,8 +53,15 @@ pub(super) async fn import_witness(
     if let Some(witness_len) = body.size_hint().exact() {
         check_witness_len(witness_len, len_max)?;
     }
-    let upload = receive_witness(body, len_max, &api.upload_budget).await?;
+    let upload = receive_witness(body, len_max, &api.upload_budget.imports).await?;
     let (witness_len, witness_root) = (upload.witness_len, upload.witness_root);
+    if !api.relay.body_queue.cache.fits_capacity(witness_len) {
+        let message = format!(
+            "storage.disk_cache_mib is too low for a witness of {witness_len} bytes: raise it, or \
+             import at an archive"
+        );
+        return Err(ApiError::new(Cause::BeyondRetention, message));
+    }
     let commitment = Commitment { height, block_hash, witness_len, witness_root, producer };
     let describe_conflict = |expected: String| {
         let message = format!(
@@ -84,6 +91,9 @@ pub(super) async fn import_witness(
         result
     });
     api.watch_write(write).await.map_err(ApiError::storage_failed)?;
+    // The report of a missing file may have pruned the commitment during the write.
+    let deadline = Instant::now() + Duration::from_millis(DEFAULT_TIMEOUT_MS);
+    wait_for_commitment(&api, block, Some(accepted), deadline).await?;
     tracing::info!(height, %block_hash, witness_len, "witness imported");
     let mut body = api.relay.engine.query_node(|node| describe_commitment(node, &accepted));
     body.state = api.relay.engine.query_node(|node| node.get_prefetch_state(block));

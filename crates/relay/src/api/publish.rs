@@ -103,7 +103,7 @@ async fn receive_upload(
         check_witness_len(witness_len, len_max)?;
     }
     find_signer(api, block, query)?;
-    receive_witness(body, len_max, &api.upload_budget).await
+    receive_witness(body, len_max, &api.upload_budget.publishes).await
 }
 
 async fn publish_upload(

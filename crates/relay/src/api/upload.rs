@@ -19,10 +19,11 @@ use witness_os::buffer_pool::PartialBuffer;
 use super::{ApiError, Cause};
 use crate::panics::spawn_blocking;
 
-/// Memory for witnesses that are not yet on disk, or are held back in a backlog: two of 60 MiB, or one of any size. More wait.
+/// Memory for the publishes that are not yet on disk or are held back in a backlog, and as much for imports:
+/// two of 60 MiB, or one of any size. More wait.
 const BUDGET_BYTES: u32 = 128 << 20;
 
-/// A silent upload holds its part of the budget this long, or only briefly if another one waits.
+/// A silent upload holds its part of the budget this long, or a publish only briefly if another one waits.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const CONTENDED_IDLE_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -53,26 +54,39 @@ impl<S: Send + Sync> FromRequest<S> for WitnessBody {
     }
 }
 
+/// An import holds its bytes while it waits for a commitment, so it shares none with a publish.
 pub(super) struct UploadBudget {
+    pub(super) publishes: UploadPool,
+    pub(super) imports: UploadPool,
+}
+
+impl Default for UploadBudget {
+    fn default() -> Self {
+        Self { publishes: UploadPool::new(true), imports: UploadPool::new(false) }
+    }
+}
+
+pub(super) struct UploadPool {
     available_bytes: Arc<Semaphore>,
     /// Lets one upload of unknown length exceed the budget. Those reserve as their bytes arrive, so
     /// they could otherwise all wait for each other.
     overflow_slot: Arc<Semaphore>,
     /// Each waiting upload holds a clone.
     waiters: Arc<()>,
+    /// A waiting upload ends a silent one early.
+    is_urgent: bool,
 }
 
-impl Default for UploadBudget {
-    fn default() -> Self {
+impl UploadPool {
+    fn new(is_urgent: bool) -> Self {
         Self {
             available_bytes: Arc::new(Semaphore::new(BUDGET_BYTES as usize)),
             overflow_slot: Arc::new(Semaphore::new(1)),
             waiters: Arc::default(),
+            is_urgent,
         }
     }
-}
 
-impl UploadBudget {
     async fn reserve_bytes(&self, len: u64) -> OwnedSemaphorePermit {
         let _waiting = self.waiters.clone();
         let permits =
@@ -124,13 +138,15 @@ pub(super) fn check_witness_len(witness_len: u64, len_max: u64) -> Result<(), Ap
 pub(super) async fn receive_witness(
     mut body: Body,
     len_max: u64,
-    budget: &UploadBudget,
+    budget: &UploadPool,
 ) -> Result<Upload, ApiError> {
     let declared_len = body.size_hint().exact();
     let bytes = budget.reserve_bytes(declared_len.unwrap_or(0)).await;
     let mut reservation = Reservation { bytes, overflow_slot: None };
     let (mut hasher, mut witness_len) = (ChunkHasher::default(), 0);
-    while let Some(bytes) = read_bytes(&mut body, || budget.has_waiters()).await? {
+    while let Some(bytes) =
+        read_bytes(&mut body, || budget.is_urgent && budget.has_waiters()).await?
+    {
         witness_len += bytes.len() as u64;
         check_witness_len(witness_len.max(1), len_max)?;
         if declared_len.is_none() {
@@ -212,7 +228,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn one_upload_of_unknown_length_at_a_time_exceeds_the_budget() {
-        let budget = UploadBudget::default();
+        let budget = UploadBudget::default().publishes;
         let _other_uploads = budget.reserve_bytes(u64::from(BUDGET_BYTES) - 1).await;
         let receive_chunked = || {
             let pieces = futures_util::stream::iter(["a", "b", "c"].map(std::io::Result::Ok));

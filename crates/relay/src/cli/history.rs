@@ -4,7 +4,8 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{self, Read, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -12,20 +13,24 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::StreamExt;
 use indicatif::{HumanBytes, ProgressBar};
 use serde::Serialize;
+use tokio::sync::Semaphore;
 use witness_client::Client;
 use witness_client::history::RangeWitness;
-use witness_client::types::{CommitmentBody, Hash, PostedHeader};
+use witness_client::types::{CommitmentBody, Hash, PostedHeader, Signature};
 use witness_commitment::Commitment;
+use witness_protocol::limits::WITNESS_MIB_MAX;
 use witness_relay::files::read_text;
 
 use super::connection::ConnectionArguments;
 use super::output::{create_progress_bar, format_bytes, format_witness_count};
-use super::transfer::{open_witness, stream_pieces};
+use super::transfer::open_witness;
 
 const PROGRESS_TEMPLATE: &str = "{wide_bar} {pos}/{len} witnesses, {msg}/s, {eta} left";
 const WITNESS_EXTENSION: &str = "witness";
 /// A relay looks up as many commitments in a second.
 const CONCURRENT_IMPORTS_MAX: usize = 16;
+/// The memory for the witnesses of concurrent imports. A relay admits as much at a time.
+const IMPORT_BYTES_MAX: usize = 128 << 20;
 
 #[derive(clap::Args)]
 pub struct SyncArguments {
@@ -138,16 +143,29 @@ fn read_headers(path: &Path) -> Result<BTreeMap<u64, PostedHeader>> {
 fn write_witness(directory: &Path, witness: &RangeWitness) -> Result<()> {
     let commitment = &witness.commitment.announcement.commitment;
     let path = build_witness_path(directory, commitment.height, commitment.block_hash);
-    // Another `sync` may write the same block.
-    let lock_file = File::open(directory)?;
-    lock_file.lock()?;
-    let (partial_path, json) =
-        (path.with_extension("partial"), serde_json::to_vec(&witness.commitment)?);
-    for (path, bytes) in [(path.with_extension("json"), &json[..]), (path, &witness.bytes)] {
-        fs::write(&partial_path, bytes)?;
-        fs::rename(&partial_path, path)?;
+    let (partial_path, json_partial_path) =
+        (path.with_extension("partial"), path.with_extension("json.partial"));
+    let mut file = lock_partial_file(&partial_path)?;
+    file.set_len(0)?;
+    file.write_all(&witness.bytes)?;
+    fs::write(&json_partial_path, serde_json::to_vec(&witness.commitment)?)?;
+    fs::rename(&json_partial_path, path.with_extension("json"))?;
+    Ok(fs::rename(&partial_path, path)?)
+}
+
+/// Excludes another `sync` that writes the same block, until the file is renamed or closed.
+fn lock_partial_file(path: &Path) -> io::Result<File> {
+    loop {
+        let file = File::options().write(true).create(true).truncate(false).open(path)?;
+        file.lock()?;
+        let inode = file.metadata()?.ino();
+        match fs::metadata(path) {
+            Ok(metadata) if metadata.ino() == inode => return Ok(file),
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            // The previous holder of the lock has renamed it.
+            _ => {}
+        }
     }
-    Ok(())
 }
 
 fn build_witness_path(directory: &Path, height: u64, block_hash: Hash) -> PathBuf {
@@ -158,7 +176,12 @@ fn list_witness_files(directory: &Path) -> Result<Vec<PathBuf>> {
     let list_paths = || fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect();
     let paths: std::io::Result<Vec<_>> = list_paths();
     let mut paths = paths.with_context(|| format!("cannot read {}", directory.display()))?;
-    paths.retain(|path| path.extension().is_some_and(|it| it == WITNESS_EXTENSION));
+    // macOS stores the attributes of a copied file as `._NAME`.
+    let is_hidden =
+        |path: &Path| path.file_name().is_some_and(|it| it.as_encoded_bytes()[0] == b'.');
+    paths.retain(|path| {
+        path.extension().is_some_and(|it| it == WITNESS_EXTENSION) && !is_hidden(path)
+    });
     paths.sort_by_cached_key(|path| parse_file_name(path));
     Ok(paths)
 }
@@ -200,12 +223,25 @@ pub async fn import_witnesses(arguments: ImportArguments) -> Result<()> {
     let timeout = Duration::from_millis(arguments.timeout_ms);
     let (progress, mut summary) =
         (create_progress_bar(PROGRESS_TEMPLATE, paths.len() as u64), Summary::default());
-    let import = async |path: &PathBuf| {
-        let format_path = || path.display().to_string().replace(char::is_control, "?");
-        import_file(&client, path, timeout).await.with_context(format_path)
+    let memory = Semaphore::new(IMPORT_BYTES_MAX);
+    // One file is read at a time, and whole, so that no upload waits for the disk.
+    let read_next = async |path: &PathBuf| {
+        let owned_path = path.clone();
+        #[expect(clippy::disallowed_methods, reason = "the command is no part of a relay")]
+        let file = tokio::task::spawn_blocking(move || read_import_file(&owned_path)).await?;
+        let byte_count = file.as_ref().map_or(0, |file| file.bytes.len().min(IMPORT_BYTES_MAX));
+        anyhow::Ok((file?, memory.acquire_many(byte_count as u32).await?))
     };
-    let mut results =
-        futures_util::stream::iter(&paths).map(import).buffered(CONCURRENT_IMPORTS_MAX);
+    let files = futures_util::stream::iter(&paths).then(async |path| (path, read_next(path).await));
+    let imports = files.map(|(path, result)| {
+        let import = async {
+            let (file, _permit) = result?;
+            import_file(&client, file, timeout).await
+        };
+        let format_path = || path.display().to_string().replace(char::is_control, "?");
+        async move { import.await.with_context(format_path) }
+    });
+    let mut results = std::pin::pin!(imports.buffered(CONCURRENT_IMPORTS_MAX));
     let mut last_error = None;
     while let Some(result) = results.next().await {
         match result {
@@ -226,14 +262,32 @@ pub async fn import_witnesses(arguments: ImportArguments) -> Result<()> {
     last_error.map_or(Ok(()), Err)
 }
 
-/// Returns the length of the witness.
-async fn import_file(client: &Client, path: &Path, timeout: Duration) -> Result<u64> {
+struct ImportFile {
+    height: u64,
+    block_hash: Hash,
+    signature: Option<Signature>,
+    bytes: Vec<u8>,
+}
+
+fn read_import_file(path: &Path) -> Result<ImportFile> {
     ensure!(path.metadata()?.is_file(), "expected a regular file");
     let (height, block_hash) = parse_file_name(path)
         .with_context(|| format!("expected the name HEIGHT-BLOCK_HASH.{WITNESS_EXTENSION}"))?;
     let signature = read_commitment(path)?.map(|body| body.announcement.signature);
-    let (witness_len, reader) = open_witness(path)?;
-    let body = stream_pieces(reader);
+    let (witness_len, mut reader) = open_witness(path)?;
+    ensure!(
+        witness_len <= WITNESS_MIB_MAX << 20,
+        "it has {witness_len} bytes, and no witness has over {WITNESS_MIB_MAX} MiB"
+    );
+    let mut bytes = vec![0; witness_len as usize];
+    reader.read_exact(&mut bytes)?;
+    Ok(ImportFile { height, block_hash, signature, bytes })
+}
+
+/// Returns the length of the witness.
+async fn import_file(client: &Client, file: ImportFile, timeout: Duration) -> Result<u64> {
+    let ImportFile { height, block_hash, signature, bytes } = file;
+    let (witness_len, body) = (bytes.len() as u64, futures_util::stream::iter([Ok(bytes.into())]));
     client.import_witness_stream(height, block_hash, signature, timeout, witness_len, body).await?;
     Ok(witness_len)
 }

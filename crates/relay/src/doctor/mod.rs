@@ -58,20 +58,23 @@ pub struct Doctor<'a> {
     stored_rosters: StoredRosters,
     bans: BTreeSet<PublicKey>,
     endpoint: Endpoint,
+    is_store_damaged: bool,
 }
 
 impl<'a> Doctor<'a> {
     /// Fails on what would stop a start, except a port or a lock in use. Changes nothing on disk.
     pub fn new(config: &'a Config) -> Result<Self> {
         let files = config.read_files()?;
-        let StoredState { rosters: stored_rosters, bans, .. } = config.check_storage(&files)?;
+        let stored = config.check_storage(&files)?;
+        let is_store_damaged = stored.is_none();
+        let StoredState { rosters: stored_rosters, bans, .. } = stored.unwrap_or_default();
         config.check_listen_addresses()?;
         config.api.check_tokens(&config.data_directory)?;
         let rosters = files.roster.clone().map(Arc::new).into_iter();
         let latest_roster =
             rosters.chain(stored_rosters.get_latest().cloned()).max_by_key(|it| it.version);
         let endpoint = create_endpoint(config, &files, latest_roster.as_deref())?;
-        Ok(Self { config, files, latest_roster, stored_rosters, bans, endpoint })
+        Ok(Self { config, files, latest_roster, stored_rosters, bans, endpoint, is_store_damaged })
     }
 
     /// Runs the checks that need neither the network nor a measurement.
@@ -83,6 +86,11 @@ impl<'a> Doctor<'a> {
             config.get_key_config(&self.files.producer_keys).list_missing_records()?;
         warnings
             .extend(config.describe_retention(&settings.identity, settings.latest_roster)?.warning);
+        warnings.extend(
+            self.is_store_damaged.then(|| {
+                "state.redb is damaged, so a start sets it aside and rebuilds it".to_owned()
+            }),
+        );
         findings.extend(warnings.iter().map(|it| Check::Configuration.build_finding(Warning, it)));
         if findings.iter().all(|finding| finding.check != Check::Configuration) {
             findings.push(Check::Configuration.build_finding(Passed, "the relay can start"));

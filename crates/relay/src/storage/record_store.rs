@@ -11,7 +11,9 @@ use tracing::{error, info};
 use witness_commitment::ChainId;
 use witness_protocol::{Record, StoreRecord, StoredState};
 
-use super::database::{Changes, Database, DatabaseError, Rows, check_lock_file, inspect_file};
+use super::database::{
+    Changes, Database, DatabaseError, Rows, check_lock_file, inspect_restorable_file,
+};
 use super::migration::{migrate_rows, migrate_untracked_height};
 use super::record_queue::{CATCH_UP_KEY, RecordQueue, Records, merge_records};
 use crate::data_directory::write_chain_marker;
@@ -59,14 +61,17 @@ impl RecordStore {
         Ok((Self { database, chain_id: chain_id.clone(), damaged_path }, stored))
     }
 
-    /// Fails if [`Self::open`] would, unless only a lock is in its way. Changes nothing.
-    pub(crate) fn check(data_directory: &Path) -> anyhow::Result<StoredState> {
+    /// Fails if [`Self::open`] would, unless only a lock is in its way. Changes nothing. Returns `None`
+    /// for a store that it would quarantine.
+    pub(crate) fn check(data_directory: &Path) -> anyhow::Result<Option<StoredState>> {
         check_writable_directory(data_directory)?;
         let path = data_directory.join(FILE_NAME);
         check_lock_file(&path)?;
-        match inspect_file(&path).and_then(|mut it| decode_rows(&mut it.rows, it.format_version)) {
-            Err(error) if error.is_content_lost() => Ok(StoredState::default()),
-            result => result.with_context(|| format!("cannot open {}", path.display())),
+        match inspect_restorable_file(&path)
+            .and_then(|mut it| decode_rows(&mut it.rows, it.format_version))
+        {
+            Err(error) if error.is_content_lost() => Ok(None),
+            result => result.map(Some).with_context(|| format!("cannot open {}", path.display())),
         }
     }
 

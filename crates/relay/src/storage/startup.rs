@@ -115,8 +115,8 @@ impl ConfigFiles {
 
 impl Config {
     /// Fails if a relay could not open its stores. Changes nothing on disk, and passes while the
-    /// relay runs. Returns the stored records.
-    pub fn check_storage(&self, files: &ConfigFiles) -> Result<StoredState> {
+    /// relay runs. Returns the stored records, or `None` if a start would set them aside as damaged.
+    pub fn check_storage(&self, files: &ConfigFiles) -> Result<Option<StoredState>> {
         let check_copy = |path: &Path| {
             let result =
                 check_space(path).with_context(|| format!("cannot rewrite {}", path.display()));
@@ -129,7 +129,7 @@ impl Config {
         check_writable_directory(&body_directory).context("data_directory")?;
         measure_bodies(&body_directory)
             .with_context(|| format!("cannot open {}", body_directory.display()))?;
-        files.check_roster(&stored.rosters)?;
+        files.check_roster(stored.as_ref().map_or(&StoredRosters::default(), |it| &it.rosters))?;
         check_copy(&self.data_directory.join(FILE_NAME)).context("data_directory")?;
         for (path, _) in self.get_key_config(&files.producer_keys).check_records()? {
             check_copy(&path)?;

@@ -84,7 +84,7 @@ impl Config {
         if paths.iter().all(|path| get_device(path.as_ref()) != get_device(&directory)) {
             return Vec::new();
         }
-        let stored = RecordStore::check(&self.data_directory).unwrap_or_default();
+        let stored = RecordStore::check(&self.data_directory).ok().flatten().unwrap_or_default();
         let role = files.find_role(&stored.rosters);
         list_evictable_files(&directory, role, stored.store.finalized_height)
     }

@@ -3,6 +3,7 @@
 #![expect(clippy::disallowed_methods, reason = "a test's task is no part of a relay")]
 
 mod api;
+mod archive_files;
 mod bans;
 mod black_holes;
 mod chain;

@@ -75,7 +75,7 @@ pub struct Database {
     /// A load adds this row if the file is a copy, or is missing although it `has_existed`.
     loss_row: Option<(String, String)>,
     has_existed: bool,
-    /// The sequence number in the start marker. A file with a lower one counts as a copy.
+    /// The sequence number in the start marker or the lock file. A file with a lower one counts as a copy.
     start_sequence: u64,
 }
 
@@ -170,13 +170,19 @@ impl Database {
     ) -> Result<T, DatabaseError> {
         // After an earlier load, the handle's lock would look like that of another process.
         self.handle = None;
+        let confirmation = read_confirmation(&self.lock_file);
         let FileContent { format_version, sequence, database_id, mut rows, may_be_outdated } =
             match open_if_exists(&self.path)? {
                 // redb's own lock reveals a process whose lock file was removed.
                 Some(file) if has_other_lock(&file, 0, 0).unwrap_or(false) => {
                     return Err(DatabaseError::Locked);
                 }
-                Some(file) => read_file(&file, read_confirmation(&self.lock_file))?,
+                // A restored backup lacks confirmed commits, which `loss_row` records.
+                Some(file) if self.loss_row.is_some() => {
+                    self.start_sequence = self.start_sequence.max(confirmation.sequence);
+                    read_file(&file, confirmation.reduce_to_first_commit())?
+                }
+                Some(file) => read_file(&file, confirmation)?,
                 None => {
                     // The sequence number of a removed database must not outlive it.
                     self.lock_file.set_len(0)?;
@@ -359,14 +365,21 @@ impl Database {
     }
 }
 
-/// Verifies the database at `path` and returns its rows, or none if it is missing. It takes no lock
+/// Verifies the database at `path` and returns its content, empty if it is missing. It takes no lock
 /// and writes nothing.
-pub(crate) fn inspect_rows(path: &Path) -> Result<Rows, DatabaseError> {
-    inspect_file(path).map(|content| content.rows)
+pub(crate) fn inspect_file(path: &Path) -> Result<FileContent, DatabaseError> {
+    inspect_content(path, |confirmation| confirmation)
 }
 
-/// Like [`inspect_rows`], with the format version of the rows.
-pub(crate) fn inspect_file(path: &Path) -> Result<FileContent, DatabaseError> {
+/// Like [`inspect_file`], for a database of [`Database::lock_with_loss_row`].
+pub(crate) fn inspect_restorable_file(path: &Path) -> Result<FileContent, DatabaseError> {
+    inspect_content(path, Confirmation::reduce_to_first_commit)
+}
+
+fn inspect_content(
+    path: &Path,
+    get_required: fn(Confirmation) -> Confirmation,
+) -> Result<FileContent, DatabaseError> {
     let read_sequence = || {
         let lock_file = open_if_exists(&get_lock_path(path));
         lock_file.map(|file| file.as_ref().map(read_confirmation).unwrap_or_default())
@@ -374,7 +387,7 @@ pub(crate) fn inspect_file(path: &Path) -> Result<FileContent, DatabaseError> {
     loop {
         let sequence = read_sequence()?;
         let Some(file) = open_if_exists(path)? else { return Ok(FileContent::default()) };
-        match read_file(&file, sequence) {
+        match read_file(&file, get_required(sequence)) {
             // Another process committed while the file was read.
             Err(DatabaseError::Damaged(_) | DatabaseError::MissingCommits { .. })
                 if read_sequence()? != sequence => {}
@@ -387,7 +400,7 @@ pub(crate) fn inspect_file(path: &Path) -> Result<FileContent, DatabaseError> {
 /// copy has no name.
 pub(crate) fn check_space(path: &Path) -> Result<(), DatabaseError> {
     let directory = path.ancestors().find(|path| path.is_dir()).unwrap_or(Path::new("."));
-    let rows = inspect_rows(path).unwrap_or_default();
+    let rows = inspect_restorable_file(path).unwrap_or_default().rows;
     write_database(tempfile::tempfile_in(directory)?, 1, 0, &rows).map(drop)
 }
 

@@ -16,6 +16,10 @@ fn commit_rows(database: &mut Database, rows: &Rows) {
     }
 }
 
+fn inspect_rows(path: &Path) -> Result<Rows, DatabaseError> {
+    inspect_file(path).map(|content| content.rows)
+}
+
 fn load_rows(path: &Path) -> Result<Rows, DatabaseError> {
     Database::lock(path.to_owned())?.load_rows()
 }
