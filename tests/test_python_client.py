@@ -1,13 +1,22 @@
-"""The Python client's arguments: a caller's memory, timeouts and addresses."""
+"""What is particular to the Python client: memory, timeouts, forks, signals and finalizers."""
 
 import importlib
 import io
 import math
+import sys
 from pathlib import Path
 from types import ModuleType
 
 import pytest
-from relay import Network, build_header, build_schedule, format_block
+from relay import (
+    REPOSITORY,
+    TIMEOUT_S,
+    Network,
+    build_header,
+    build_schedule,
+    format_block,
+    run_command,
+)
 
 
 @pytest.fixture
@@ -31,7 +40,7 @@ def test_memory_of_a_witness_is_reused_after_a_shorter_one(client: ModuleType) -
 
 @pytest.mark.parametrize("timeout_s", [math.inf, 1e300, -1])
 def test_any_timeout_reads_a_witness_that_the_relay_has(
-    client: ModuleType, network: Network, timeout_s: float
+    client: ModuleType, network: Network, timeout_s: float, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     (relay,) = network.add_relays(1)
     network.start()
@@ -42,6 +51,8 @@ def test_any_timeout_reads_a_witness_that_the_relay_has(
     session_type = importlib.import_module("witness_relay").Session
     with session_type(connection, {"epoch": 0, "turns": turns}, [header]) as session:
         session.synchronize()
+        # A call ends 0.5 s after its timeout, which a slow machine needs more than.
+        monkeypatch.setattr("witness_relay.call.TIMEOUT_MARGIN_S", TIMEOUT_S)
         witnesses = session.sync_witnesses(1, 1, [header], timeout_s)
         assert [bytes(witness.data) for witness in witnesses] == [b"first"]
         assert session.wait_for_witness(1, header["block_hash"], None, timeout_s).data == b"first"
@@ -52,3 +63,22 @@ def test_any_timeout_reads_a_witness_that_the_relay_has(
 def test_invalid_address_is_refused(client: ModuleType, address: str) -> None:
     with pytest.raises(ValueError, match="is not HOST:PORT"):
         client.Client(address, "token")
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        "read_after_fork",
+        "raise_in_signal_handler",
+        "call_in_signal_handler",
+        "collect_abandoned_ranges",
+        "release_buffers",
+    ],
+)
+def test_in_a_process_of_its_own(network: Network, case: str) -> None:
+    [relay] = network.add_relays(1)
+    network.start()
+    command = [sys.executable, REPOSITORY / "tests/python_client_cases.py", case]
+    arguments = [relay.api_address, relay.token, relay.producer]
+    environment = {"PYTHONPATH": str(REPOSITORY / "clients/python")}
+    assert run_command(*command, *arguments, env=environment, timeout=4 * TIMEOUT_S) == "passed"

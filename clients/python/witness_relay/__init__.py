@@ -4,7 +4,8 @@ A validator uses a `Session`. `Client.call` sends one request of any other call 
 Views, headers, rosters and commitments are dictionaries with the API's JSON fields.
 """
 
-from .client import Client, RelayError, Witness
+from .client import Client, Witness
+from .errors import RelayError
 from .session import Session, Verdict
 
 __all__ = ["Client", "RelayError", "Session", "Verdict", "Witness"]

@@ -2,51 +2,29 @@
 
 import json
 import re
-import socket
-import sys
-import threading
+from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from http.client import HTTPConnection, HTTPException, HTTPResponse
-from typing import Any
+from typing import Any, NamedTuple
 
-Json = dict[str, Any]
+from .connection import RESPONSE_TIMEOUT_S, Connection, open_connection
+from .errors import RelayError, create_api_error, parse_error
+from .worker import Check
 
-# How long the relay may be silent, beyond the wait that a request asks for.
-RESPONSE_TIMEOUT_S = 10.0
-# The longest wait in one request: a socket's timeout must be below 2^31 ms.
+# The longest wait that a request asks for.
 WAIT_S_MAX = 2e6
+# The slowest rate at which the relay is expected to store a request's body.
+BODY_BYTES_PER_S_MIN = 1 << 20
 # What a proxy answers while the relay is down or slow.
 PROXY_RETRY_STATUSES = {408, 429, 500, 502, 503, 504}
 IDLE_CONNECTIONS_MAX = 16
 # The highest limit that a relay can have.
 WITNESS_LEN_MAX = 4096 << 20
-UPLOAD_PIECE_LEN = 4 << 20
-CONTINUE_LINE = b"HTTP/1.1 100"
-# A proxy may withhold that line. The body then starts after this long.
-CONTINUE_TIMEOUT_S = 0.25
 
-
-class RelayError(Exception):
-    """A failed call. `code` is the API's, and None if the relay's answer is missing or invalid.
-
-    `body` is the relay's error, with fields such as `state` and `signed`. A request that got no
-    answer may have taken effect.
-    """
-
-    def __init__(
-        self, message: str, retryable: bool = False, status: int = 0, body: Json | None = None
-    ) -> None:
-        self.retryable, self.status, self.body = retryable, status, body or {}
-        self.code: str | None = self.body.get("code")
-        self.instance: str | None = None
-        super().__init__(f"{message} (HTTP {status}, {self.code})" if self.code else message)
-
-
-def create_api_error(status: int, code: str, message: str) -> RelayError:
-    """Return the error that a relay would give, for a session that knows the answer itself."""
-    return RelayError(message, status == 412, status, {"code": code})
+# A height and a block hash.
+Block = tuple[int, str]
 
 
 @dataclass(frozen=True)
@@ -59,8 +37,21 @@ class Witness:
     data: memoryview
 
 
+class Conditions(NamedTuple):
+    """What a session demands of a request."""
+
+    # Unless it is empty, any other relay process refuses the request.
+    instance: str = ""
+    check_call: Check = lambda: None
+    # The value of Request-Sequence, if any.
+    sequence: str = ""
+
+
 class Client:
-    """Sends single requests to one relay, and never retries. Threads may share it."""
+    """Sends single requests to one relay, and never retries.
+
+    Threads may share it, and a forked process may inherit it.
+    """
 
     def __init__(self, address: str, token: str) -> None:
         """`address` is HOST:PORT or http://HOST:PORT, and `token` the content of api.token_file."""
@@ -72,18 +63,18 @@ class Client:
         self._token = token.removeprefix("\ufeff").strip()
         if not (self._token and self._token.isprintable()):
             raise ValueError("the API token is empty or contains a control character")
-        self._lock = threading.Lock()
-        self._idle_connections: list[HTTPConnection] = []
-        # The highest Relay-Roster-Version of all responses.
-        self.roster_version = 0
+        # Each operation on these two is atomic, so they need no lock.
+        self._idle_connections: deque[Connection] = deque()
+        self._roster_versions = {0}
+
+    @property
+    def roster_version(self) -> int:
+        """The highest Relay-Roster-Version of all responses."""
+        return max(self._roster_versions.copy())
 
     def call(self, method: str, path: str, body: object = None, instance: str = "") -> Any:
         """Send `body` as JSON, and return the response's JSON, if any."""
-        content = b"" if body is None else json.dumps(body).encode()
-        with self.open_response(method, path, content, instance) as response:
-            content = response.read()
-            is_json = response.headers.get_content_type() == "application/json"
-            return parse_json(content) if is_json else None
+        return self.send_json(method, path, body, Conditions(instance))
 
     def read_witness(
         self,
@@ -94,75 +85,101 @@ class Client:
         instance: str = "",
     ) -> Witness:
         """Wait up to `wait_s` for a block's witness. The read-only token permits this request."""
-        block, wait_s = (height, parse_hash(block_hash)), clamp_wait(wait_s)
-        path = f"{format_path(block)}?stream=true&timeout_ms={round(wait_s * 1000)}"
-        with self.open_response("GET", path, b"", instance, wait_s) as response:
-            root = parse_hash(response.headers.get("Witness-Root", ""))
-            return Witness(*block, root, read_witness(response, response.length, buffer))
+        block = height, parse_hash(block_hash)
+        return self.fetch_witness(block, wait_s, buffer, Conditions(instance))[0]
 
     def close(self) -> None:
         """Close the idle connections."""
-        with self._lock:
-            while self._idle_connections:
+        with suppress(IndexError):
+            while True:
                 self._idle_connections.pop().close()
+
+    def send_json(self, method: str, path: str, body: object, conditions: Conditions) -> Any:
+        content = b"" if body is None else json.dumps(body).encode()
+        with self.open_response(method, path, content, conditions) as response:
+            content = response.read()
+            is_json = response.headers.get_content_type() == "application/json"
+            return parse_json(content) if is_json else None
+
+    def fetch_witness(
+        self, block: Block, wait_s: float, buffer: memoryview | None, conditions: Conditions
+    ) -> tuple[Witness, str]:
+        """Return the witness of `block`, and the producer that has signed it."""
+        wait_s = clamp_wait(wait_s)
+        path = f"{format_path(block)}?stream=true&timeout_ms={round(wait_s * 1000)}"
+        with self.open_response("GET", path, b"", conditions, wait_s) as response:
+            check_block(block, response.headers["Witness-Block"])
+            root, producer = response.headers["Witness-Root"], response.headers["Witness-Producer"]
+            if not (root and producer):
+                raise RelayError("invalid response: Witness-Root or Witness-Producer is missing")
+            data = read_witness(response, response.length, buffer)
+            return Witness(*block, parse_hash(root), data), producer
 
     @contextmanager
     def open_response(
-        self, method: str, path: str, body: bytes | memoryview, instance: str, wait_s: float = 0
+        self,
+        method: str,
+        path: str,
+        body: bytes | memoryview,
+        conditions: Conditions,
+        wait_s: float = 0,
     ) -> Iterator[HTTPResponse]:
-        """Yield a successful response. Any process but a nonempty `instance` refuses the request.
+        """Yield a successful response.
 
         A `body` that is a memoryview is sent only if the relay accepts the request's head.
         """
         headers = {"Authorization": f"Bearer {self._token}", "Content-Length": str(len(body))}
-        headers |= {"If-Relay-Instance": instance} if instance else {}
+        headers |= {"If-Relay-Instance": conditions.instance} if conditions.instance else {}
+        headers |= {"Request-Sequence": conditions.sequence} if conditions.sequence else {}
         is_upload = isinstance(body, memoryview)
         headers |= {"Expect": "100-continue"} if is_upload else {}
-        connection, is_reusable = self._take_connection(), False
+        http, is_reusable = HTTPConnection(self._host), False
         try:
-            if connection.sock is None:
-                connection.connect()
-            configure_socket(connection.sock, RESPONSE_TIMEOUT_S + wait_s)
-            content = iterate_upload(connection.sock, memoryview(body)) if is_upload else body
+            http.sock = connection = self._take_connection() or open_connection(
+                (http.host, http.port), conditions.check_call
+            )
+            connection.check_call = conditions.check_call
+            wait_s += len(body) / BODY_BYTES_PER_S_MIN
+            connection.silence_timeout_s = RESPONSE_TIMEOUT_S + wait_s
             # A relay that refuses an upload may close the connection, after its response.
             with suppress(ConnectionError):
-                connection.request(method, path, content, headers)
-            with connection.getresponse() as response:
+                http.request(method, path, None if is_upload else body, headers)
+                if is_upload and connection.wait_for_continue():
+                    connection.sendall(body)
+            with http.getresponse() as response:
                 self._check_response(response)
                 yield response
-                is_reusable = response.isclosed()
+                is_reusable = response.isclosed() and not response.will_close
         except (OSError, HTTPException) as error:
+            # Without `errno` it is not the system's, but a signal handler's, such as TimeoutError.
+            if not (isinstance(error, HTTPException) or error.errno):
+                raise
             raise RelayError(f"the connection to {self._host} failed: {error!r}", True) from error
         finally:
-            with self._lock:
-                if is_reusable and len(self._idle_connections) < IDLE_CONNECTIONS_MAX:
-                    self._idle_connections.append(connection)
-                else:
-                    connection.close()
+            if is_reusable and len(self._idle_connections) < IDLE_CONNECTIONS_MAX:
+                del connection.check_call
+                self._idle_connections.append(connection)
+            else:
+                http.close()
 
-    def _take_connection(self) -> HTTPConnection:
-        with self._lock:
-            while self._idle_connections:
-                connection = self._idle_connections.pop()
-                if connection.sock is not None and is_open(connection.sock):
-                    return connection
+    def _take_connection(self) -> Connection | None:
+        with suppress(IndexError):
+            while not (connection := self._idle_connections.pop()).is_reusable():
                 connection.close()
-        return HTTPConnection(self._host, timeout=RESPONSE_TIMEOUT_S)
+            return connection
+        return None
 
     def _check_response(self, response: HTTPResponse) -> None:
         # http.client takes a head that ends with its connection as complete.
         if response.length != 0 and not response.peek(1):
-            raise ConnectionError("the response ended before its body")
+            raise HTTPException("the response ended before its body")
         if not (instance := response.headers["Relay-Instance"]):
             message = f"HTTP {response.status} without Relay-Instance, as from a proxy"
             raise RelayError(message, response.status in PROXY_RETRY_STATUSES)
         if (version := response.headers.get("Relay-Roster-Version", "")).isdecimal():
-            with self._lock:
-                self.roster_version = max(self.roster_version, int(version))
+            self._roster_versions.add(int(version))
         if response.status // 100 != 2:
-            error = parse_error(response.status, parse_json(response.read()))
-            error.instance = instance
-            raise error
+            raise parse_error(response.status, parse_json(response.read()), instance)
 
 
 def clamp_wait(wait_s: float) -> float:
@@ -176,8 +193,22 @@ def parse_hash(text: str) -> str:
     return match[1]
 
 
-def format_path(block: tuple[int, str]) -> str:
-    return f"/v1/witnesses/{block[0]}/{block[1]}"
+def format_block(block: Block) -> str:
+    return f"{block[0]}/{block[1]}"
+
+
+def format_path(block: Block) -> str:
+    return f"/v1/witnesses/{format_block(block)}"
+
+
+def check_block(expected: Block, named_block: str | None) -> None:
+    """Raise unless a response names the block of its request."""
+    if named_block != (text := format_block(expected)):
+        raise RelayError(f"invalid response: it names the block {named_block!r}, not {text}")
+
+
+def check_commitment(expected: Block, commitment: Any) -> None:
+    check_block(expected, format_block((commitment.get("height"), commitment.get("block_hash"))))
 
 
 def parse_json(content: bytes) -> Any:
@@ -185,13 +216,6 @@ def parse_json(content: bytes) -> Any:
         return json.loads(content)
     except ValueError as error:
         raise RelayError(f"invalid response from the relay: {error}") from error
-
-
-def parse_error(status: int, body: Any) -> RelayError:
-    match body:
-        case {"code": str(), "message": str(message), "retryable": bool(retryable)}:
-            return RelayError(message, retryable, status, body)
-    return RelayError(f"invalid response from the relay: HTTP {status} without an error's fields")
 
 
 class WitnessMemory(bytearray):
@@ -207,40 +231,10 @@ def read_witness(
         raise RelayError(f"invalid response from the relay: the witness's length is {witness_len}")
     if buffer is not None and isinstance(buffer.obj, WitnessMemory):
         buffer = memoryview(buffer.obj)
-    if buffer is None or len(buffer) < witness_len:
+    if buffer is None or buffer.nbytes < witness_len:
         buffer = memoryview(WitnessMemory(witness_len))
-    # `readinto` reports the end of the connection only by its result.
-    if (byte_count := response.readinto(buffer[:witness_len])) != witness_len:
-        raise RelayError(f"the response ended after {byte_count} of {witness_len} bytes", True)
-    return buffer[:witness_len]
-
-
-def iterate_upload(connection: socket.socket, body: memoryview) -> Iterator[memoryview]:
-    """Yield nothing after a refusal. The pieces are short, as a timeout covers a whole `sendall`."""
-    timeout_s = connection.gettimeout()
-    connection.settimeout(CONTINUE_TIMEOUT_S)
-    try:
-        is_accepted = CONTINUE_LINE.startswith(connection.recv(len(CONTINUE_LINE), socket.MSG_PEEK))
-    except TimeoutError:
-        is_accepted = True
-    connection.settimeout(timeout_s)
-    for offset in range(0, len(body) if is_accepted else 0, UPLOAD_PIECE_LEN):
-        yield body[offset : offset + UPLOAD_PIECE_LEN]
-
-
-def configure_socket(connection: socket.socket, timeout_s: float) -> None:
-    connection.settimeout(timeout_s)
-    if sys.platform == "linux":
-        # A system default of BBR paces a publish with timers. A refusal of Reno costs only speed.
-        with suppress(OSError):
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
-
-
-def is_open(idle_connection: socket.socket) -> bool:
-    """The relay closes an idle connection after 120 s, and when it stops."""
-    idle_connection.setblocking(False)
-    try:
-        idle_connection.recv(1)
-    except OSError as error:
-        return isinstance(error, BlockingIOError)
-    return False
+    with buffer.cast("B")[:witness_len] as target:
+        # `readinto` reports the end of the connection only by its result.
+        if (byte_count := response.readinto(target)) != witness_len:
+            raise RelayError(f"the response ended after {byte_count} of {witness_len} bytes", True)
+        return target[:]

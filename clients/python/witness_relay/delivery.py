@@ -1,64 +1,156 @@
 """Sends a session's state to its relay."""
 
+import copy
+import os
+import secrets
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from functools import partial
+from itertools import count
 
-from .client import Client, Json, RelayError, create_api_error
-from .state import Block, Entry, State, Target
+from .client import Block, Client, Conditions, format_path
+from .errors import Json, RelayError, describe_change
+from .state import BLOCK_COUNT_MAX, EXCESS_COUNT_MAX, Entry, State, Target
+from .worker import STATE_LOCK, Worker
 
-# Bounds the retries of a verdict, because a relay may never get its commitment.
+# How often a session looks for a new relay process, and how long it waits for that answer.
+POLL_INTERVAL_S = 1.0
+# Bounds the wait for a verdict, because a relay may never get its commitment.
 VERDICT_TIMEOUT_S = 30
+# About 250 KiB.
+BATCH_HEADER_COUNT = 1024
+# Every header that a session retains, which is within the relay's limit for a view.
+VIEW_HEADER_COUNT = BLOCK_COUNT_MAX + EXCESS_COUNT_MAX
 
 
 class Delivery:
-    """Every request names its relay process, so a delivery with nothing to send makes none.
+    """The threads of a session in one process. Only they change `state`.
 
-    Reads and publishes wait for the inputs (rosters, view and headers), and never for the results
-    (verdicts and finality). One thread at a time sends each of the two.
+    Every request names its relay process, so a delivery with nothing to send makes none. Reads and
+    publishes wait for the inputs (rosters, view and headers), and never for the results (verdicts
+    and finality). Each of the two has a worker, and a `Request-Sequence` of its own.
     """
 
-    def __init__(self, client: Client) -> None:
-        self.client, self.state = client, State()
-        # Guards `state`, and is never held during a request.
-        self.lock = threading.Lock()
-        self._input_lock, self._result_lock = threading.Lock(), threading.Lock()
+    def __init__(self, client: Client, state: State, is_inherited: bool) -> None:
+        self.client, self.state, self.process_id = client, state, os.getpid()
+        self.state_worker, self.input_worker, self.result_worker = Worker(), Worker(), Worker()
+        self.is_started = self.is_closed = False
+        self._is_inherited = is_inherited
+        self._input_sequences, self._result_sequences = create_sequences(), create_sequences()
 
-    def send_inputs(self, target: Target, deadline: float) -> None:
-        state = self.state
-        with self._start_delivery(self._input_lock, target, deadline):
-            for roster in [it for it in state.rosters.values() if it.is_due(target)]:
-                self._send_entry(target, roster, "PUT", "/v1/roster")
-            entries = [it for it in state.headers.values() if it.is_due(target)]
-            headers = [state.build_header(it.body) for it in entries]
-            if state.view_entry.is_due(target):
-                entries.append(state.view_entry)
-                # A relay that has lost its disk needs the roots before it can accept a witness.
-                self._send_body(target, "PUT", "/v1/chain", self._build_view(headers))
-            elif headers:
-                self._send_body(target, "POST", f"/v1/headers?epoch={target.epoch}", headers)
-            for entry in entries:
-                entry.sent_target = target
-
-    def send_results(self, target: Target, deadline: float) -> None:
-        state = self.state
-        with self._start_delivery(self._result_lock, target, deadline):
-            # A verdict that is added from here on has a higher sequence, so this does not prune it.
-            finality = state.finality
-            for (block, _), verdict in list(state.verdicts.items()):
-                if verdict.is_due(target):
-                    self._send_verdict(target, block, verdict)
-            if not (finality.body["height"] and finality.is_due(target)):
+    def start_threads(self) -> None:
+        """Do nothing if they are running."""
+        with STATE_LOCK:
+            if self.is_started:
                 return
-            if blames := state.list_blames(finality.body["height"]):
-                finality.refusal = blames[0][1].refusal or describe_change()
-                return
-            self._send_entry(target, finality, "PUT", f"/v1/finalized?epoch={target.epoch}")
-            if finality.refusal is None:
-                state.prune_finalized(finality)
+            if self._is_inherited:
+                self.state.forget_delivered_entries()
+            workers = self.state_worker, self.input_worker, self.result_worker
+            for function in [self._poll_relay, *(it.run_jobs for it in workers)]:
+                threading.Thread(target=function, daemon=True).start()
+            self.is_started = True
 
-    def _build_view(self, headers: list[Json]) -> Json:
+    def close(self) -> None:
+        self.is_closed = True
+        for worker in (self.state_worker, self.input_worker, self.result_worker):
+            worker.stop()
+
+    def check_open(self) -> None:
+        if self.is_closed:
+            raise RelayError("the session is closed")
+        if self.process_id != os.getpid():
+            raise RelayError("the call belongs to the parent process", True)
+
+    def check_target(self, target: Target) -> None:
+        self.check_open()
+        if target != self.state.target:
+            raise describe_change()
+
+    def send_inputs(self, should_store: bool = False, should_resend_view: bool = False) -> Target:
+        """A read needs the inputs only applied. With `should_store`, a 507 is sent again."""
+        state, target = self.state, self.state.target
+        send = partial(self._send_entry, self._input_sequences, target)
+        for roster in list(state.rosters.values()):
+            if roster.is_due(target) or (should_store and roster.is_unwritten()):
+                send(roster, "PUT", "/v1/roster", roster.body)
+                if roster.is_rejected() and roster in state.rosters.values():
+                    state.unreported_entries[roster] = None
+        entries, view = list(state.due_headers.values()), state.view_entry
+        if should_resend_view or view.is_due(target) or (should_store and view.is_unwritten()):
+            # A relay that has lost its disk needs the roots before it can accept a witness.
+            batch, entries = entries[:VIEW_HEADER_COUNT], entries[VIEW_HEADER_COUNT:]
+            body = self._build_view() | {"headers": self._build_headers(batch)}
+            self._send_required_entry(target, view, "PUT", "/v1/chain", body)
+            state.mark_headers_sent(batch)
+        for index in range(0, len(entries), BATCH_HEADER_COUNT):
+            batch = entries[index : index + BATCH_HEADER_COUNT]
+            path, headers = f"/v1/headers?epoch={target.epoch}", self._build_headers(batch)
+            self._send_required_entry(target, Entry({}), "POST", path, headers)
+            state.mark_headers_sent(batch)
+        if should_store and (error := view.get_error()):
+            raise error
+        return target
+
+    def send_results(self, target: Target) -> None:
+        self.check_target(target)
+        # A verdict that is added from here on has a higher sequence, so this does not prune it.
+        state, finality = self.state, self.state.finality
+        for (block, root), verdict in list(state.verdicts.items()):
+            is_pending = verdict.is_due(target) or verdict.is_unwritten()
+            if is_pending and state.verdicts.get((block, root)) is verdict:
+                self._send_verdict(target, block, verdict)
+        height = finality.body["height"]
+        if not (height and (finality.is_due(target) or finality.is_unwritten())):
+            return
+        if state.has_due_inputs(finality):
+            raise describe_change()
+        if blames := state.list_blames(height):
+            finality.refusal, finality.sent_target = blames[0][1].refusal or describe_change(), None
+            return
+        path = f"/v1/finalized?epoch={target.epoch}"
+        self._send_entry(self._result_sequences, target, finality, "PUT", path, finality.body)
+        if finality.refusal is None:
+            state.prune_finalized(finality)
+
+    def _poll_relay(self) -> None:
+        """A relay that has lost its disk helps no peer until it has the view.
+
+        The probe waits for no other request, and ends each one that a former process has left silent.
+        """
+
+        def send_state() -> None:
+            target = self.send_inputs()
+            if self.result_worker.is_queue_empty():
+                self.result_worker.submit_job(partial(self.send_results, target))
+
+        next_time = time.monotonic() + POLL_INTERVAL_S
+        while not self.is_closed:
+            time.sleep(max(0, next_time - time.monotonic()))
+            next_time = time.monotonic() + POLL_INTERVAL_S
+            self._probe_relay(next_time)
+            # A failure is left to the next poll, and the validator's next call reports it.
+            if self.input_worker.is_queue_empty():
+                self.input_worker.submit_job(send_state)
+
+    def _probe_relay(self, deadline: float) -> None:
+        def check_call() -> None:
+            self.check_open()
+            if time.monotonic() > deadline:
+                raise RelayError("the relay has not answered the probe", True)
+
+        target = self.state.target
+        try:
+            self.client.send_json("GET", "/healthz", None, Conditions(target.instance, check_call))
+        except RelayError as error:
+            with STATE_LOCK:
+                self.follow_instance(target, error)
+
+    def follow_instance(self, target: Target, error: RelayError) -> None:
+        if error.status == 412 and error.instance:
+            self.state.replace_instance(target, error.instance)
+
+    def _build_view(self) -> Json:
         view = self.state.view
         limits = [max(height, 1) - 1 for height, _ in self.state.list_blames(view.finalized_height)]
         return {
@@ -66,61 +158,64 @@ class Delivery:
             "turns": [turn._asdict() for turn in view.turns],
             "finalized_height": min([view.finalized_height, *limits]) or None,
             "roster_version": max(view.roster_version, self.client.roster_version) or None,
-            "headers": headers,
         }
 
+    def _build_headers(self, entries: list[Entry]) -> list[Json]:
+        return [self.state.build_header(entry.body) for entry in entries]
+
     def _send_verdict(self, target: Target, block: Block, verdict: Entry) -> None:
-        self._send_entry(target, verdict, "POST", f"/v1/witnesses/{block[0]}/{block[1]}/verdict")
+        path, was_overdue = f"{format_path(block)}/verdict", verdict.is_overdue
+        self._send_entry(self._result_sequences, target, verdict, "POST", path, verdict.body)
         if verdict.refusal and verdict.refusal.status == 409:
             verdict.conflict_time = verdict.conflict_time or time.monotonic()
-            if time.monotonic() - verdict.conflict_time >= VERDICT_TIMEOUT_S:
-                verdict.refusal.retryable = False
-        if (
-            verdict.is_rejected()
-            and verdict.body["result"] == "invalid"
-            and not verdict.sent_target
-        ):
-            self.state.blame_error = verdict.refusal
+            verdict.is_overdue = time.monotonic() - verdict.conflict_time >= VERDICT_TIMEOUT_S
+        else:
+            verdict.is_overdue = False
+        is_given_up = (verdict.is_rejected() or verdict.is_overdue) and not was_overdue
+        is_current = self.state.verdicts.get((block, verdict.body["witness_root"])) is verdict
+        if is_given_up and is_current and verdict.body["result"] == "invalid":
+            self.state.unreported_entries[verdict] = None
 
-    def _send_entry(self, target: Target, entry: Entry, method: str, path: str) -> None:
+    def _send_required_entry(
+        self, target: Target, entry: Entry, method: str, path: str, body: object
+    ) -> None:
+        """Like `_send_entry`, for an input without which no call can proceed."""
+        self._send_entry(self._input_sequences, target, entry, method, path, body)
+        if entry.refusal and not entry.is_unwritten():
+            error, entry.refusal = entry.refusal, None
+            raise error
+
+    def _send_entry(
+        self,
+        sequences: Iterator[str],
+        target: Target,
+        entry: Entry,
+        method: str,
+        path: str,
+        body: object,
+    ) -> None:
         """Record the relay's answer in `entry`. Raise only an error that is not about it."""
+        check_call, refusal = partial(self.check_target, target), None
+        conditions = Conditions(target.instance, check_call, next(sequences))
+        STATE_LOCK.release()
         try:
-            self._send_body(target, method, path, entry.body)
-            entry.sent_target, entry.refusal = target, None
+            self.client.send_json(method, path, body, conditions)
         except RelayError as error:
-            if error.status in (0, 401, 403, 412):
-                raise
-            entry.refusal = error
-
-    def _send_body(self, target: Target, method: str, path: str, body: object) -> None:
-        self.lock.release()
-        try:
-            self.client.call(method, path, body, target.instance)
-        except RelayError as error:
-            # After a 507 the process has applied the update, and retries the write while it runs.
-            if error.status != 507:
-                raise
+            refusal = copy.copy(error)
         finally:
-            self.lock.acquire()
-        if target != self.state.target:
-            raise describe_change()
-
-    @contextmanager
-    def _start_delivery(
-        self, queue_lock: threading.Lock, target: Target, deadline: float
-    ) -> Iterator[None]:
-        timeout_s = min(max(0, deadline - time.monotonic()), threading.TIMEOUT_MAX)
-        if not queue_lock.acquire(timeout=timeout_s):
-            raise RelayError("the relay has not answered an earlier request", True)
-        try:
-            with self.lock:
-                if target != self.state.target:
-                    raise describe_change()
-                yield
-        finally:
-            queue_lock.release()
+            STATE_LOCK.acquire()
+        if refusal:
+            self.follow_instance(target, refusal)
+        check_call()
+        if refusal and refusal.status in (0, 401, 403, 412):
+            raise refusal
+        entry.refusal = refusal
+        if not refusal or entry.is_unwritten():
+            entry.sent_target = target
+        elif entry.sent_target == target:
+            entry.sent_target = None
 
 
-def describe_change() -> RelayError:
-    """Return an error after which a session repeats its attempt at once."""
-    return create_api_error(412, "instance_changed", "the session changed during the call")
+def create_sequences() -> Iterator[str]:
+    """Return the values of Request-Sequence for a new queue."""
+    return map(f"{secrets.randbits(64)}/{{}}".format, count())

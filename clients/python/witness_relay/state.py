@@ -1,19 +1,22 @@
 """What a validator has said and read, and which part of it the relay lacks."""
 
+import copy
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
-from .client import Json, RelayError, create_api_error, parse_hash
+from .client import Block, parse_hash
+from .errors import Json, RelayError, create_api_error
 from .view import View, check_unsigned, parse_key
 
-# Bounds the headers, roots and verdicts: three days of blocks. The oldest are dropped.
+Key = TypeVar("Key")
+
+# Bounds the roots, and the delivered headers and verdicts: three days of blocks.
 BLOCK_COUNT_MAX = 131_072
+# So many more are dropped together, because that takes a pass over all.
+EXCESS_COUNT_MAX = 4096
 # More than a relay keeps.
 ROSTER_COUNT_MAX = 16
-
-# A height and a block hash.
-Block = tuple[int, str]
 
 
 class Target(NamedTuple):
@@ -30,17 +33,33 @@ class Entry:
     body: Json
     # The order of the validator's calls.
     sequence: int = 0
+    # The latest process that has applied it.
     sent_target: Target | None = None
     # The latest answer, if that was an error.
     refusal: RelayError | None = None
     # Of the current process's first 409 for a verdict.
     conflict_time: float | None = None
+    # That process has lacked the verdict's commitment for too long, so no call waits for it.
+    is_overdue: bool = False
 
     def is_rejected(self) -> bool:
         return self.refusal is not None and not self.refusal.retryable
 
     def is_due(self, target: Target) -> bool:
         return self.sent_target != target and not self.is_rejected()
+
+    def is_awaited(self, target: Target) -> bool:
+        return self.is_due(target) and not self.is_overdue
+
+    def is_unwritten(self) -> bool:
+        """After a 507 the process has applied the update, and retries the write while it runs."""
+        return self.refusal is not None and self.refusal.status == 507
+
+    def get_error(self) -> RelayError | None:
+        error = copy.copy(self.refusal)
+        if error and self.is_overdue:
+            error.retryable, error.body = False, error.body | {"retryable": False}
+        return error
 
 
 class State:
@@ -52,31 +71,41 @@ class State:
         self.rosters: dict[int, Entry] = {}
         # In the order of the calls: the relay takes the last header as the tip.
         self.headers: dict[Block, Entry] = {}
+        # Those of `headers` that `target` lacks.
+        self.due_headers: dict[Block, Entry] = {}
         self.verdicts: dict[tuple[Block, str], Entry] = {}
         # By producer, because a failover can give a block a second witness. Neither finality nor a
         # rollback removes a root.
         self.roots: dict[tuple[Block, str], str] = {}
-        # Why an invalid verdict was discarded, until a call has raised it.
-        self.blame_error: RelayError | None = None
+        # The attempts to publish a block that the relay has not refused without a signature.
+        self.publish_counts: dict[Block, int] = {}
+        # The rosters and invalid verdicts that the relay has not taken, until a call has raised that.
+        self.unreported_entries: dict[Entry, None] = {}
 
-    def create_entry(self, body: Json) -> Entry:
+    def create_sequence(self) -> int:
         self.last_sequence += 1
-        return Entry(body, self.last_sequence)
+        return self.last_sequence
 
-    def replace_instance(self, previous: Target, instance: str | None) -> None:
-        if instance and previous == self.target:
+    def replace_instance(self, previous: Target, instance: str) -> None:
+        if previous == self.target:
             self.target = previous._replace(instance=instance)
+            self.due_headers = self.headers.copy()
             for verdict in self.verdicts.values():
-                verdict.conflict_time = None
+                verdict.conflict_time, verdict.is_overdue = None, False
 
-    def merge_view(self, update: Json, headers: Iterable[Json]) -> None:
-        view, headers = self.view.merge(update), list(map(parse_header, headers))
+    def forget_delivered_entries(self) -> None:
+        """A forked process would resend them without the corrections that its parent makes."""
+        self.headers = self.due_headers.copy()
+        remove_entries(self.verdicts, lambda _, it: it.sent_target == self.target)
+        remove_entries(self.rosters, lambda _, it: it.sent_target == self.target)
+
+    def merge_view(self, update: Json, headers: list[Json]) -> None:
+        view = self.view.merge(update)
         if view.epoch > self.target.epoch:
-            self.target, self.finality = (
-                self.target._replace(epoch=view.epoch),
-                Entry({"height": 0}),
-            )
+            self.target = self.target._replace(epoch=view.epoch)
+            self.finality = Entry({"height": 0})
             remove_entries(self.headers, lambda block, _: block[0] > view.finalized_height)
+            self.due_headers = self.headers.copy()
         self.view, self.view_entry = view, Entry({})
         self.add_finality(view.finalized_height)
         self.add_headers(headers)
@@ -85,60 +114,123 @@ class State:
         update = {"epoch": self.view.epoch, "turns": [], "finalized_height": height}
         self.view = self.view.merge(update)
         if height > self.finality.body["height"] or self.finality.is_rejected():
-            self.finality = self.create_entry({"height": self.view.finalized_height})
+            self.finality = Entry({"height": self.view.finalized_height}, self.create_sequence())
 
-    def add_headers(self, headers: Iterable[Json]) -> None:
-        for header in list(map(parse_header, headers)):
-            block = header["height"], header["block_hash"]
-            if root := header.pop("witness_root", None):
-                append_item(self.roots, (block, header["producer"]), root, BLOCK_COUNT_MAX)
-            append_item(self.headers, block, self.create_entry(header), BLOCK_COUNT_MAX)
+    def add_headers(self, headers: list[Json], sequence: int = 0) -> None:
+        """`sequence` is that of the call, by default a new one. A later call's header prevails."""
+        sequence = sequence or self.create_sequence()
+        for header in headers:
+            block = get_block(header)
+            if block in self.headers and self.headers[block].sequence > sequence:
+                continue
+            if root := header.get("witness_root"):
+                self.set_root(block, header["producer"], root)
+            entry = Entry(header, sequence)
+            append_item(self.headers, block, entry)
+            append_item(self.due_headers, block, entry)
+
+    def add_range_headers(self, epoch: int, sequence: int, headers: list[Json]) -> list[Json]:
+        """Add the headers that are not yet known, and return each one with its corrections."""
+        self.check_epoch(epoch)
+        known = {block for block, entry in self.headers.items() if entry.sequence >= sequence}
+        self.add_headers([it for it in headers if get_block(it) not in known], sequence)
+        return [self.build_header(self.headers[get_block(it)].body) for it in headers]
+
+    def mark_headers_sent(self, entries: Iterable[Entry]) -> None:
+        for entry in entries:
+            if self.due_headers.get(block := get_block(entry.body)) is entry:
+                del self.due_headers[block]
+        if not self.due_headers:
+            self.trim_items(self.headers, lambda block: block[0])
 
     def add_roster(self, roster: Json) -> Entry:
         """Replace an equal roster, and one of the same version that no relay has taken."""
-
-        def is_replaced(_: int, old: Entry) -> bool:
-            is_corrected = old.body["version"] == version and old.sent_target is None
-            return is_corrected or old.is_rejected() or old.body == roster
-
-        version, entry = check_unsigned(roster["version"]), self.create_entry(roster)
-        remove_entries(self.rosters, is_replaced)
-        append_item(self.rosters, entry.sequence, entry, ROSTER_COUNT_MAX)
+        entry = Entry(roster, self.create_sequence())
+        excess_count = len(self.rosters) + 1 - ROSTER_COUNT_MAX
+        for index, (key, old) in enumerate(list(self.rosters.items())):
+            is_corrected = old.body["version"] == roster["version"] and old.sent_target is None
+            if is_corrected or old.body == roster:
+                self.unreported_entries.pop(self.rosters.pop(key), None)
+            elif old.is_rejected() or (index < excess_count and old.sent_target):
+                del self.rosters[key]
+        self.rosters[entry.sequence] = entry
         return entry
 
     def add_verdict(self, block: Block, root: str, result: str) -> Entry:
-        entry = self.create_entry({"result": result, "witness_root": root})
-        append_item(self.verdicts, (block, root), entry, BLOCK_COUNT_MAX)
+        entry = Entry({"result": result, "witness_root": root}, self.create_sequence())
+        if old := self.verdicts.get((block, root)):
+            self.unreported_entries.pop(old, None)
+        append_item(self.verdicts, (block, root), entry)
+        self.trim_items(
+            self.verdicts,
+            lambda key: key[0][0],
+            lambda key: self.verdicts[key].is_awaited(self.target),
+        )
         return entry
 
-    def find_producer(self, block: Block) -> str:
-        """Return the producer that the header of `block` names, or else the schedule."""
-        header = self.headers.get(block)
-        return header.body["producer"] if header else self.view.find_producer(block[0])
+    def set_root(self, block: Block, producer: str, root: str) -> None:
+        append_item(self.roots, (block, producer), root)
+        self.trim_items(self.roots, lambda key: key[0][0])
 
-    def find_root(self, block: Block, producer: str) -> str | None:
-        """Fall back to a root that was read while the block's producer was unknown."""
-        return self.roots.get((block, producer)) or self.roots.get((block, ""))
+    def trim_items(
+        self,
+        items: dict[Key, Any],
+        get_height: Callable[[Key], int],
+        is_pending: Callable[[Key], bool] = lambda _: False,
+    ) -> None:
+        """Drop the oldest items beyond `BLOCK_COUNT_MAX`, first those at final heights."""
+        if len(items) >= BLOCK_COUNT_MAX + EXCESS_COUNT_MAX:
+            keys = [key for key in items if not is_pending(key)]
+            keys.sort(key=lambda key: get_height(key) > self.view.finalized_height)
+            for key in keys[: len(items) - BLOCK_COUNT_MAX]:
+                del items[key]
 
     def build_header(self, header: Json) -> Json:
-        root = self.find_root((header["height"], header["block_hash"]), header["producer"])
-        return ({"witness_root": root} if root else {}) | header
+        root = self.roots.get((get_block(header), header["producer"]))
+        return header | {"witness_root": root} if root else header
+
+    def start_publish(self, block: Block) -> str:
+        """Count an attempt, and return the parameters that restrict its signature."""
+        append_item(self.publish_counts, block, self.publish_counts.get(block, 0) + 1)
+        self.trim_items(self.publish_counts, lambda block: block[0])
+        if not (producer := self.view.find_producer(block[0])):
+            return ""
+        # A relay that has lost its records would sign any bytes.
+        root = self.roots.get((block, producer))
+        return f"&producer={producer}" + (f"&witness_root={root}" if root else "")
+
+    def record_unsigned_publish(self, block: Block) -> None:
+        if block in self.publish_counts:
+            self.publish_counts[block] -= 1
+
+    def record_read(self, source: Target, block: Block, producer: str, root: str) -> None:
+        """Like `record_root`. Also raise if the block's header now names another producer."""
+        if header := self.headers.get(block):
+            check_producer(header.body, producer)
+        self.record_root(source, block, producer, root)
 
     def record_root(self, source: Target, block: Block, producer: str, root: str) -> None:
         """Raise if the block and its producer have another root, or after a rollback."""
-        if (expected := self.find_root(block, producer)) not in (None, root):
+        if (expected := self.roots.get((block, producer))) not in (None, root):
             message = f"the relay has witness_root {root}, but the session has {expected}"
             raise create_api_error(409, "witness_conflict", message)
-        append_item(self.roots, (block, producer), root, BLOCK_COUNT_MAX)
+        self.set_root(block, producer, root)
         if source != self.target and (header := self.headers.get(block)):
             # A new process may have got the header during the request, and so without this root.
-            self.headers[block] = Entry(header.body, header.sequence)
+            self.headers[block] = self.due_headers[block] = Entry(header.body, header.sequence)
         self.check_epoch(source.epoch)
 
     def check_epoch(self, epoch: int) -> None:
         if epoch != self.target.epoch:
             message = f"`put_chain` has raised the epoch to {self.target.epoch} during this call"
             raise create_api_error(409, "stale_epoch", message)
+
+    def has_due_inputs(self, finality: Entry) -> bool:
+        """Return whether `finality` would overtake a turn or a header that was given before it."""
+        sequences = (it.sequence for it in self.due_headers.values())
+        return self.view_entry.is_due(self.target) or any(
+            it < finality.sequence for it in sequences
+        )
 
     def list_blames(self, height: int) -> list[tuple[int, Entry]]:
         """Return the invalid verdicts up to `height` that the relay lacks, with their heights.
@@ -150,43 +242,77 @@ class State:
             for (block, _), entry in self.verdicts.items()
             if block[0] <= height
             and entry.body["result"] == "invalid"
-            and entry.is_due(self.target)
+            and entry.is_awaited(self.target)
         ]
 
     def prune_finalized(self, finality: Entry) -> None:
-        """Discard what `finality` has made obsolete, unless the validator said it later."""
+        """Discard what the stored `finality` has made obsolete, unless the relay has yet to get it."""
         height, sequence = finality.body["height"], finality.sequence
-        remove_entries(self.headers, lambda key, it: it.sequence < sequence and key[0] <= height)
+
+        def is_obsolete(block: Block, entry: Entry) -> bool:
+            return entry.sequence < sequence and block[0] <= height
+
         remove_entries(
-            self.verdicts, lambda key, it: it.sequence < sequence and key[0][0] <= height
+            self.headers, lambda key, it: is_obsolete(key, it) and key not in self.due_headers
+        )
+        remove_entries(
+            self.verdicts,
+            lambda key, it: is_obsolete(key[0], it) and not it.is_awaited(self.target),
         )
         rosters = [it.body for it in self.rosters.values() if it.sent_target]
         versions = [it["version"] for it in rosters if it.get("effective_height", 0) <= height]
         remove_entries(self.rosters, lambda _, it: it.body["version"] < max(versions, default=0))
 
+    def take_answer(self, entry: Entry) -> RelayError | None:
+        """Return the refusal of a roster or a verdict, unless only a retry could end an obsolete one."""
+        self.unreported_entries.pop(entry, None)
+        error = entry.get_error()
+        if error and error.retryable:
+            is_retained = entry in self.verdicts.values() or entry in self.rosters.values()
+            return error if is_retained else None
+        return error
+
     def take_error(self) -> RelayError | None:
-        """Return why an invalid verdict was discarded, or else why an entry is still due."""
-        error, self.blame_error = self.blame_error, None
+        """Return why the relay has not taken an entry, once, or else why one is still pending."""
+        errors = [it.get_error() for it in self.unreported_entries]
+        self.unreported_entries.clear()
+        errors = [it for it in errors if it and not it.retryable]
         entries = [*self.rosters.values(), *self.verdicts.values()]
-        refusals = (it.refusal for it in entries if it.refusal and it.is_due(self.target))
-        return error or next(refusals, self.finality.refusal)
+        errors += [it.refusal for it in entries if it.is_awaited(self.target) or it.is_unwritten()]
+        return next(filter(None, errors), self.finality.refusal)
 
 
-def parse_header(header: Json) -> Json:
-    root = header.get("witness_root")
-    return {
-        "height": check_unsigned(header["height"]),
-        "block_hash": parse_hash(header["block_hash"]),
-        "producer": parse_key(header["producer"]),
-    } | ({"witness_root": parse_hash(root)} if root else {})
+def parse_block(height: int, block_hash: str) -> Block:
+    return check_unsigned(height), parse_hash(block_hash)
 
 
-def append_item(items: dict[Any, Any], key: object, value: object, count_max: int) -> None:
-    """Make `key` the last item, and drop the first one beyond `count_max`."""
+def parse_headers(headers: Iterable[Json]) -> list[Json]:
+    return [
+        {
+            "height": check_unsigned(header["height"]),
+            "block_hash": parse_hash(header["block_hash"]),
+            "producer": parse_key(header["producer"]),
+        }
+        | ({"witness_root": parse_hash(root)} if (root := header.get("witness_root")) else {})
+        for header in headers
+    ]
+
+
+def get_block(header: Json) -> Block:
+    return header["height"], header["block_hash"]
+
+
+def check_producer(header: Json, producer: str) -> None:
+    if header["producer"] != producer:
+        message = f"the witness is that of {producer}, but its header names {header['producer']}"
+        body = {"code": "witness_not_available", "state": "header_mismatch"}
+        raise RelayError(message, True, 404, body)
+
+
+def append_item(items: dict[Any, Any], key: object, value: object) -> None:
+    """Make `key` the last item."""
     items.pop(key, None)
     items[key] = value
-    if len(items) > count_max:
-        del items[next(iter(items))]
 
 
 def remove_entries(entries: dict[Any, Entry], is_removed: Callable[[Any, Entry], bool]) -> None:

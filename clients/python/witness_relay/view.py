@@ -6,7 +6,8 @@ from dataclasses import dataclass
 from itertools import pairwise
 from typing import NamedTuple
 
-from .client import Json, create_api_error, parse_hash
+from .client import parse_hash
+from .errors import Json, create_api_error
 
 # The relay's limits.
 EPOCH_MAX = (1 << 53) - 1
@@ -50,7 +51,7 @@ class View:
         if index > search_turn(turns, height):
             message = f"the schedule has more than {TURN_COUNT_MAX} turns that are not final"
             raise create_api_error(400, "invalid_request", message)
-        roster_version = max(self.roster_version, check_unsigned(update.get("roster_version") or 0))
+        roster_version = max(base.roster_version, check_unsigned(update.get("roster_version") or 0))
         return View(epoch, tuple(turns[index:]), height, roster_version)
 
     def find_producer(self, height: int) -> str:
