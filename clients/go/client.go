@@ -26,6 +26,8 @@ const (
 	uploadBytesPerSecondMin = 1 << 20
 	// keepAliveInterval detects a host that has reset, which closes no connection.
 	keepAliveInterval = 2 * time.Second
+	// waitMax is the longest wait that a relay grants.
+	waitMax = math.MaxUint32 * time.Millisecond
 	// witnessLenMax is the highest limit that a relay can have.
 	witnessLenMax = min(4096<<20, math.MaxInt)
 )
@@ -66,6 +68,10 @@ func NewClient(address, token string) (*Client, error) {
 			if err != nil {
 				return nil, err
 			}
+			// The kernel would otherwise retransmit an abandoned request after Close.
+			if err := connection.(*net.TCPConn).SetLinger(0); err != nil {
+				return nil, errors.Join(err, connection.Close())
+			}
 			return uploadConn{connection}, nil
 		},
 		DisableCompression:    true,
@@ -77,11 +83,12 @@ func NewClient(address, token string) (*Client, error) {
 
 // Call sends one request with JSON bodies, such as GET /v1/status. input and output may be nil.
 func (c *Client) Call(ctx context.Context, method, path string, input, output any) error {
-	return c.callInstance(ctx, "", method, path, input, output)
+	return c.callInstance(ctx, "", "", method, path, input, output)
 }
 
 // callInstance is like Call. Unless instance is empty, any other relay process refuses the request.
-func (c *Client) callInstance(ctx context.Context, instance, method, path string, input, output any) error {
+// sequence is the value of Request-Sequence, or empty.
+func (c *Client) callInstance(ctx context.Context, instance, sequence, method, path string, input, output any) error {
 	var body io.Reader
 	if input != nil {
 		content, err := json.Marshal(input)
@@ -95,7 +102,10 @@ func (c *Client) callInstance(ctx context.Context, instance, method, path string
 		return err
 	}
 	request.Header.Set("Content-Type", "application/json")
-	return c.sendRequest(request, instance, responseTimeout, func(response *http.Response) error {
+	if sequence != "" {
+		request.Header.Set("Request-Sequence", sequence)
+	}
+	return c.sendRequest(request, instance, responseTimeout+computeUploadTime(request), func(response *http.Response) error {
 		return readJSON(response, output)
 	})
 }
@@ -103,27 +113,36 @@ func (c *Client) callInstance(ctx context.Context, instance, method, path string
 // ReadWitness waits up to wait for the witness of block, and reads it into buffer if it fits. It sends
 // one request, which the read-only token permits. A validator uses [Session.WaitForWitness].
 func (c *Client) ReadWitness(ctx context.Context, block Block, wait time.Duration, buffer []byte) (Witness, error) {
-	return c.readWitness(ctx, "", block, wait, buffer)
+	witness, _, err := c.readWitness(ctx, "", block, wait, buffer)
+	return witness, err
 }
 
-func (c *Client) readWitness(ctx context.Context, instance string, block Block, wait time.Duration, buffer []byte) (Witness, error) {
+// readWitness also returns the producer that has signed the witness.
+func (c *Client) readWitness(ctx context.Context, instance string, block Block, wait time.Duration, buffer []byte) (Witness, PublicKey, error) {
+	wait = min(max(wait, 0), waitMax)
 	path := fmt.Sprintf("%s?stream=true&timeout_ms=%d", formatWitnessPath(block), wait.Milliseconds())
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.baseURL+path, nil)
 	if err != nil {
-		return Witness{}, err
+		return Witness{}, PublicKey{}, err
 	}
-	witness := Witness{Block: block}
+	witness, producer := Witness{Block: block}, PublicKey{}
 	err = c.sendRequest(request, instance, wait+responseTimeout, func(response *http.Response) error {
+		if err := checkBlock(block, response.Header.Get("Witness-Block")); err != nil {
+			return err
+		}
 		if err := witness.Root.UnmarshalText([]byte(response.Header.Get("Witness-Root"))); err != nil {
 			return fmt.Errorf("%w: Witness-Root: %w", ErrInvalidResponse, err)
+		}
+		if err := producer.UnmarshalText([]byte(response.Header.Get("Witness-Producer"))); err != nil {
+			return fmt.Errorf("%w: Witness-Producer: %w", ErrInvalidResponse, err)
 		}
 		witness.Bytes, err = readWitnessBytes(response.Body, response.ContentLength, buffer)
 		return err
 	})
 	if err != nil {
-		return Witness{}, err
+		return Witness{}, PublicKey{}, err
 	}
-	return witness, nil
+	return witness, producer, nil
 }
 
 // readWitnessBytes reads exactly witnessLen bytes, into buffer if they fit.
@@ -152,12 +171,22 @@ func (c *Client) publishWitness(ctx context.Context, instance string, block Bloc
 	request.ContentLength = int64(len(witness))
 	request.Header.Set("Content-Type", "application/octet-stream")
 	request.Header.Set("Expect", "100-continue")
-	timeout := diskTimeout + time.Duration(len(witness)/uploadBytesPerSecondMin)*time.Second
+	timeout := diskTimeout + computeUploadTime(request)
 	var commitment Commitment
 	err = c.sendRequest(request, instance, timeout, func(response *http.Response) error {
-		return readJSON(response, &commitment)
+		if err := readJSON(response, &commitment); err != nil {
+			return err
+		}
+		return checkBlock(block, formatBlock(commitment.Block))
 	})
-	return commitment, err
+	if err != nil {
+		return Commitment{}, err
+	}
+	return commitment, nil
+}
+
+func computeUploadTime(request *http.Request) time.Duration {
+	return time.Duration(request.ContentLength/uploadBytesPerSecondMin) * time.Second
 }
 
 // sendRequest passes a successful response to readBody. It fails if the relay is silent for timeout.
@@ -211,8 +240,16 @@ func (c *Client) getRosterVersion() uint64 {
 	return c.rosterVersion
 }
 
-func formatWitnessPath(block Block) string {
-	return fmt.Sprintf("/v1/witnesses/%d/%s", block.Height, block.Hash)
+func formatBlock(block Block) string { return fmt.Sprintf("%d/%s", block.Height, block.Hash) }
+
+func formatWitnessPath(block Block) string { return "/v1/witnesses/" + formatBlock(block) }
+
+// checkBlock fails unless a response names the block of its request.
+func checkBlock(expected Block, namedBlock string) error {
+	if namedBlock != formatBlock(expected) {
+		return fmt.Errorf("%w: it names the block %q, not %s", ErrInvalidResponse, namedBlock, formatBlock(expected))
+	}
+	return nil
 }
 
 func readJSON(response *http.Response, output any) error {

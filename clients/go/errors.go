@@ -50,7 +50,8 @@ type APIError struct {
 	State string `json:"state"`
 	// WaitingFor says what a relay that is not ready lacks.
 	WaitingFor string `json:"waiting_for"`
-	// Signed is false after a publish only if the relay knows that the block has no signature.
+	// Signed is false after a publish only if the relay knows that the block has no signature, and no
+	// attempt of the session can still produce one.
 	Signed *bool `json:"signed"`
 	// Epoch is the higher epoch, with [ErrStaleEpoch].
 	Epoch uint64 `json:"epoch"`

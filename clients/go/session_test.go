@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -48,6 +49,8 @@ func writeError(writer http.ResponseWriter, statusCode int, code Code) {
 }
 
 func writeWitness(writer http.ResponseWriter, _ *http.Request) {
+	writer.Header().Set("Witness-Block", formatBlock(testHeader.Block))
+	writer.Header().Set("Witness-Producer", testHeader.Producer.String())
 	writer.Header().Set("Witness-Root", Hash{2}.String())
 	fmt.Fprint(writer, "witness")
 }
@@ -165,10 +168,29 @@ func TestMissingProducerIsRefusedAndChangesNothing(t *testing.T) {
 
 func TestRootsAreBounded(t *testing.T) {
 	state := newState()
-	for height := range uint64(blockCountMax + 10) {
+	for height := range uint64(blockCountMax + excessCountMax) {
 		state.setRoot(rootKey{block: Block{Height: height}}, Hash{1})
 	}
-	if len(state.roots) != blockCountMax || state.findRoot(Block{Height: 9}, PublicKey{}) != (Hash{}) {
+	if len(state.roots) != blockCountMax || state.findRoot(Block{Height: excessCountMax - 1}, PublicKey{}) != (Hash{}) {
 		t.Fatalf("%d roots, expected the last %d", len(state.roots), blockCountMax)
+	}
+}
+
+func TestFinalRootsDisplaceNoUnfinalizedOne(t *testing.T) {
+	state, block := newState(), Block{Height: 1 << 20}
+	state.view.FinalizedHeight = block.Height - 1
+	state.setRoot(rootKey{block: block}, Hash{1})
+	for height := range uint64(2 * blockCountMax) {
+		state.setRoot(rootKey{block: Block{Height: height}}, Hash{1})
+	}
+	if state.findRoot(block, PublicKey{}) == (Hash{}) {
+		t.Fatal("the root of the unfinalized block is gone")
+	}
+}
+
+func TestReadAcceptsTheLongestWait(t *testing.T) {
+	session := startSession(t, writeWitness, nil)
+	if _, err := session.client.ReadWitness(t.Context(), testHeader.Block, math.MaxInt64, nil); err != nil {
+		t.Fatal(err)
 	}
 }

@@ -3,15 +3,19 @@ package witnessrelay
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
 )
 
 const (
-	// blockCountMax bounds the headers, roots and verdicts: three days of blocks. The oldest are dropped.
+	// blockCountMax bounds the roots, and the delivered headers and verdicts: three days of blocks.
 	blockCountMax = 131_072
+	// excessCountMax more are dropped together, because that takes a pass over all.
+	excessCountMax = 4096
 	// rosterCountMax exceeds the number of rosters that a relay keeps.
 	rosterCountMax = 16
 )
@@ -28,8 +32,10 @@ type target struct {
 // request in progress marks only what that request has sent.
 type delivery struct {
 	sequence       uint64 // The order of the validator's calls.
-	sentGeneration uint64
-	refusal        error // The latest answer, if that was an error.
+	sentGeneration uint64 // Of the latest process that has applied it.
+	refusal        error  // The latest answer, if that was an error.
+	// The current process has lacked a verdict's commitment for too long, so no call waits for it.
+	isOverdue bool
 }
 
 func (d *delivery) isRejected() bool { return d.refusal != nil && !IsRetryable(d.refusal) }
@@ -39,17 +45,24 @@ func (d *delivery) isDue(generation uint64) bool {
 	return d.sentGeneration != generation && !d.isRejected()
 }
 
-// getAnswer returns the refusal, unless only a retry of an obsolete entry could end it.
-func (d *delivery) getAnswer(isRetained bool) error {
-	if isRetained || d.isRejected() {
-		return d.refusal
+func (d *delivery) isAwaited(generation uint64) bool { return d.isDue(generation) && !d.isOverdue }
+
+// isUnwritten reports a 507: the process has applied the update, and retries the write while it runs.
+func (d *delivery) isUnwritten() bool { return errors.Is(d.refusal, errStorageFailed) }
+
+func (d *delivery) getError() error {
+	if refusal := asAPIError(d.refusal); refusal != nil && d.isOverdue {
+		permanent := *refusal
+		permanent.Retryable = false
+		return &permanent
 	}
-	return nil
+	return d.refusal
 }
 
 type headerEntry struct {
-	delivery
 	Header
+	sequence uint64 // The order of the validator's calls.
+	index    uint64 // The order of the headers: the relay takes the last one as the tip.
 }
 
 type rosterEntry struct {
@@ -67,6 +80,13 @@ type verdictEntry struct {
 	WitnessRoot  Hash      `json:"witness_root,omitzero"`
 }
 
+type verdictKey struct {
+	block Block
+	root  Hash
+}
+
+func (v *verdictEntry) getKey() verdictKey { return verdictKey{v.block, v.WitnessRoot} }
+
 type finalityEntry struct {
 	delivery
 	Height uint64 `json:"height"`
@@ -78,6 +98,12 @@ type rootKey struct {
 	producer PublicKey
 }
 
+// record is a value with the time of its last change.
+type record[T any] struct {
+	value    T
+	sequence uint64
+}
+
 // state is what the validator has said and read, and which part of it the relay lacks.
 type state struct {
 	current      target
@@ -86,35 +112,46 @@ type state struct {
 	view         View
 	viewDelivery *delivery
 	rosters      []*rosterEntry
-	headers      []*headerEntry // In the order of the calls: the relay takes the last one as the tip.
-	verdicts     []*verdictEntry
+	headers      map[Block]*headerEntry
+	dueHeaders   map[Block]*headerEntry // Those of headers that the current target lacks.
+	verdicts     map[verdictKey]*verdictEntry
 	finality     *finalityEntry
 	// Neither finality nor a rollback removes a root.
-	roots     map[rootKey]Hash
-	rootOrder []rootKey
-	// blameErr is why an invalid verdict was discarded, until a call has returned it.
-	blameErr error
+	roots map[rootKey]record[Hash]
+	// publishCounts has the attempts that the relay has not refused without a signature.
+	publishCounts map[Block]record[int]
+	// unreported has the rosters and invalid verdicts that the relay has not taken, until a call has
+	// returned that.
+	unreported map[*delivery]bool
 }
 
 func newState() state {
-	// No process has this instance, so the first request is answered with the actual one.
-	current := target{instance: "unknown", generation: 1}
-	return state{current: current, finality: &finalityEntry{}, roots: map[rootKey]Hash{}}
+	return state{
+		// No process has this instance, so the first request is answered with the actual one.
+		current:       target{instance: "unknown", generation: 1},
+		headers:       map[Block]*headerEntry{},
+		dueHeaders:    map[Block]*headerEntry{},
+		verdicts:      map[verdictKey]*verdictEntry{},
+		finality:      &finalityEntry{},
+		roots:         map[rootKey]record[Hash]{},
+		publishCounts: map[Block]record[int]{},
+		unreported:    map[*delivery]bool{},
+	}
 }
 
-func (s *state) newDelivery() delivery {
+func (s *state) newSequence() uint64 {
 	s.lastSequence++
-	return delivery{sequence: s.lastSequence}
+	return s.lastSequence
 }
 
-// replaceInstance ignores an empty instance, and an answer to an earlier target.
-func (s *state) replaceInstance(previous target, instance string) {
-	if instance != "" && previous == s.current {
-		s.current.instance = instance
-		s.current.generation++
-		for _, verdict := range s.verdicts {
-			verdict.conflictTime = time.Time{}
-		}
+func (s *state) newDelivery() delivery { return delivery{sequence: s.newSequence()} }
+
+func (s *state) replaceInstance(instance string) {
+	s.current.instance = instance
+	s.current.generation++
+	s.dueHeaders = maps.Clone(s.headers)
+	for _, verdict := range s.verdicts {
+		verdict.conflictTime, verdict.isOverdue = time.Time{}, false
 	}
 }
 
@@ -127,10 +164,11 @@ func (s *state) mergeView(update View, headers []Header) error {
 		s.current.epoch = view.Epoch
 		s.current.generation++
 		s.finality = &finalityEntry{}
-		s.headers = slices.DeleteFunc(s.headers, func(h *headerEntry) bool { return h.Height > view.FinalizedHeight })
+		maps.DeleteFunc(s.headers, func(block Block, _ *headerEntry) bool { return block.Height > view.FinalizedHeight })
+		s.dueHeaders = maps.Clone(s.headers)
 	}
 	s.view, s.viewDelivery = view, &delivery{}
-	return cmp.Or(s.addFinality(view.FinalizedHeight), s.addHeaders(headers))
+	return cmp.Or(s.addFinality(view.FinalizedHeight), s.addHeaders(headers, s.newSequence()))
 }
 
 func (s *state) addFinality(height uint64) error {
@@ -144,80 +182,127 @@ func (s *state) addFinality(height uint64) error {
 	return nil
 }
 
-func (s *state) addHeaders(headers []Header) error {
+// addHeaders adds the headers of the call with sequence.
+func (s *state) addHeaders(headers []Header, sequence uint64) error {
 	if err := checkHeaders(headers); err != nil {
 		return err
 	}
-	latest := make(map[Block]uint64, len(headers))
 	for _, header := range headers {
 		if header.WitnessRoot != (Hash{}) {
 			s.setRoot(rootKey{header.Block, header.Producer}, header.WitnessRoot)
 		}
-		s.headers = append(s.headers, &headerEntry{s.newDelivery(), header})
-		latest[header.Block] = s.lastSequence
+		s.setHeader(headerEntry{header, sequence, s.newSequence()})
 	}
-	s.headers = slices.DeleteFunc(s.headers, func(h *headerEntry) bool { return h.sequence < latest[h.Block] })
-	s.headers = keepLast(s.headers, blockCountMax)
 	return nil
 }
 
-// addRoster replaces a roster of the same version that no relay has taken.
+func (s *state) setHeader(entry headerEntry) {
+	s.headers[entry.Block], s.dueHeaders[entry.Block] = &entry, &entry
+}
+
+// addRangeHeaders adds those headers that neither their own call nor a later one has added.
+func (s *state) addRangeHeaders(headers []Header, sequence uint64) error {
+	return s.addHeaders(slices.DeleteFunc(slices.Clone(headers), func(header Header) bool {
+		return s.headers[header.Block] != nil && s.headers[header.Block].sequence >= sequence
+	}), sequence)
+}
+
+func (s *state) listDueHeaders() []*headerEntry {
+	return slices.SortedFunc(maps.Values(s.dueHeaders), func(a, b *headerEntry) int { return cmp.Compare(a.index, b.index) })
+}
+
+func (s *state) buildHeader(header Header) Header {
+	header.WitnessRoot = cmp.Or(s.findRoot(header.Block, header.Producer), header.WitnessRoot)
+	return header
+}
+
+func (s *state) markHeadersSent(entries []*headerEntry) {
+	for _, entry := range entries {
+		if s.dueHeaders[entry.Block] == entry {
+			delete(s.dueHeaders, entry.Block)
+		}
+	}
+	if len(s.dueHeaders) == 0 {
+		// An empty map keeps its memory, and each iteration visits all of that.
+		s.dueHeaders = map[Block]*headerEntry{}
+		trimItems(s.headers, s.view.FinalizedHeight, func(block Block, entry *headerEntry) trimRank {
+			return trimRank{height: block.Height, sequence: entry.index}
+		})
+	}
+}
+
+// addRoster replaces an equal roster, and one of the same version that no relay has taken.
 func (s *state) addRoster(content json.RawMessage) (*rosterEntry, error) {
 	entry := &rosterEntry{delivery: s.newDelivery(), content: slices.Clone(content)}
 	if err := json.Unmarshal(content, entry); err != nil {
 		return nil, fmt.Errorf("invalid roster: %w", err)
 	}
-	s.rosters = slices.DeleteFunc(s.rosters, func(old *rosterEntry) bool {
-		isReplaced := old.Version == entry.Version && old.sentGeneration == 0
-		return isReplaced || old.isRejected() || slices.Equal(old.content, content)
-	})
-	s.rosters = keepLast(append(s.rosters, entry), rosterCountMax)
+	var rosters []*rosterEntry
+	for index, old := range s.rosters {
+		isExcess := index <= len(s.rosters)-rosterCountMax && old.sentGeneration > 0
+		if (old.Version == entry.Version && old.sentGeneration == 0) || slices.Equal(old.content, content) {
+			delete(s.unreported, &old.delivery)
+		} else if !old.isRejected() && !isExcess {
+			rosters = append(rosters, old)
+		}
+	}
+	s.rosters = append(rosters, entry)
 	return entry, nil
 }
 
 // addVerdict replaces an earlier verdict on the same bytes.
 func (s *state) addVerdict(witness Witness, verdict Verdict) *verdictEntry {
 	entry := &verdictEntry{delivery: s.newDelivery(), block: witness.Block, Result: verdict, WitnessRoot: witness.Root}
-	s.verdicts = slices.DeleteFunc(s.verdicts, func(old *verdictEntry) bool {
-		return old.block == entry.block && old.WitnessRoot == entry.WitnessRoot
+	if old := s.verdicts[entry.getKey()]; old != nil {
+		delete(s.unreported, &old.delivery)
+	}
+	s.verdicts[entry.getKey()] = entry
+	trimItems(s.verdicts, s.view.FinalizedHeight, func(_ verdictKey, it *verdictEntry) trimRank {
+		return trimRank{it.block.Height, it.sequence, it.isAwaited(s.current.generation)}
 	})
-	s.verdicts = keepLast(append(s.verdicts, entry), blockCountMax)
 	return entry
 }
 
-// findProducer returns the producer that the header of block names, or else the schedule.
-func (s *state) findProducer(block Block) PublicKey {
-	if index := s.findHeader(block); index >= 0 {
-		return s.headers[index].Producer
+// listPendingVerdicts returns those that the relay has not stored, in the order of their calls.
+func (s *state) listPendingVerdicts() (verdicts []*verdictEntry) {
+	for _, verdict := range s.verdicts {
+		if verdict.isDue(s.current.generation) || verdict.isUnwritten() {
+			verdicts = append(verdicts, verdict)
+		}
 	}
-	return s.view.findProducer(block.Height)
+	slices.SortFunc(verdicts, func(a, b *verdictEntry) int { return cmp.Compare(a.sequence, b.sequence) })
+	return verdicts
 }
 
-func (s *state) findHeader(block Block) int {
-	return slices.IndexFunc(s.headers, func(h *headerEntry) bool { return h.Block == block })
-}
-
-// findRoot falls back to a root that was read while the block's producer was unknown.
 func (s *state) findRoot(block Block, producer PublicKey) Hash {
-	return cmp.Or(s.roots[rootKey{block, producer}], s.roots[rootKey{block: block}])
+	return s.roots[rootKey{block, producer}].value
 }
 
 func (s *state) setRoot(key rootKey, root Hash) {
-	if _, ok := s.roots[key]; !ok {
-		if len(s.rootOrder) == blockCountMax {
-			delete(s.roots, s.rootOrder[0])
-		}
-		s.rootOrder = keepLast(append(s.rootOrder, key), blockCountMax)
-	}
-	s.roots[key] = root
+	s.roots[key] = record[Hash]{root, s.newSequence()}
+	trimItems(s.roots, s.view.FinalizedHeight, func(key rootKey, it record[Hash]) trimRank {
+		return trimRank{height: key.block.Height, sequence: it.sequence}
+	})
 }
 
-// recordRead fails unless witness, which was read from source for producer, may be executed.
-func (s *state) recordRead(source target, witness Witness, producer PublicKey) error {
-	if s.findProducer(witness.Block) != producer {
-		return newAPIError(http.StatusPreconditionFailed, errInstanceChanged, "the block's producer changed during the read")
+func (s *state) countPublish(block Block, difference int) {
+	s.publishCounts[block] = record[int]{max(0, s.publishCounts[block].value+difference), s.newSequence()}
+	trimItems(s.publishCounts, s.view.FinalizedHeight, func(block Block, it record[int]) trimRank {
+		return trimRank{height: block.Height, sequence: it.sequence}
+	})
+}
+
+// recordRead is like recordRoot. It also fails if the block's header now names another producer.
+func (s *state) recordRead(source target, signed Header) error {
+	if header := s.headers[signed.Block]; header != nil && header.Producer != signed.Producer {
+		return errProducerMismatch
 	}
-	return s.recordRoot(source, Header{witness.Block, producer, witness.Root})
+	return s.recordRoot(source, signed)
+}
+
+var errProducerMismatch = &APIError{
+	StatusCode: http.StatusNotFound, Code: ErrWitnessNotAvailable, Retryable: true, State: "header_mismatch",
+	Message: "the relay has returned the witness of another producer than the block's header names",
 }
 
 // recordRoot fails if the block and its producer have another root than the one that source returned,
@@ -228,35 +313,49 @@ func (s *state) recordRoot(source target, header Header) error {
 			"the relay has witness_root %s, but the session has %s", header.WitnessRoot, expected)
 	}
 	s.setRoot(rootKey{header.Block, header.Producer}, header.WitnessRoot)
-	if index := s.findHeader(header.Block); index >= 0 && source != s.current {
+	if entry := s.headers[header.Block]; entry != nil && source != s.current {
 		// A new process may have got the header during the request, and so without this root.
-		old := s.headers[index]
-		s.headers[index] = &headerEntry{delivery{sequence: old.sequence}, old.Header}
+		s.setHeader(*entry)
 	}
-	if source.epoch != s.current.epoch {
-		return newStaleEpochError(source.epoch, s.current.epoch)
+	return s.checkEpoch(source.epoch)
+}
+
+func (s *state) checkEpoch(epoch uint64) error {
+	if epoch != s.current.epoch {
+		return newStaleEpochError(epoch, s.current.epoch)
 	}
 	return nil
+}
+
+// hasDueInputs reports whether finality would overtake a turn or a header that was given before it.
+func (s *state) hasDueInputs(finality *finalityEntry) bool {
+	for _, header := range s.dueHeaders {
+		if header.sequence < finality.sequence {
+			return true
+		}
+	}
+	return s.viewDelivery.isDue(s.current.generation)
 }
 
 // findBlame returns the lowest invalid verdict up to height that the relay lacks, or nil. With that
 // finality, the relay might never learn whom to blame.
 func (s *state) findBlame(height uint64) (lowest *verdictEntry) {
 	for _, verdict := range s.verdicts {
-		if verdict.Result == VerdictInvalid && verdict.block.Height <= height && verdict.isDue(s.current.generation) {
+		if verdict.Result == VerdictInvalid && verdict.block.Height <= height && verdict.isAwaited(s.current.generation) {
 			lowest, height = verdict, verdict.block.Height
 		}
 	}
 	return lowest
 }
 
-// pruneFinalized discards what finality has made obsolete, unless the validator said it later.
+// pruneFinalized discards what the stored finality has made obsolete, unless the validator said it
+// later, or the relay has yet to get it.
 func (s *state) pruneFinalized(finality *finalityEntry) {
-	s.headers = slices.DeleteFunc(s.headers, func(h *headerEntry) bool {
-		return h.sequence < finality.sequence && h.Height <= finality.Height
+	maps.DeleteFunc(s.headers, func(block Block, h *headerEntry) bool {
+		return h.sequence < finality.sequence && h.Height <= finality.Height && s.dueHeaders[block] == nil
 	})
-	s.verdicts = slices.DeleteFunc(s.verdicts, func(v *verdictEntry) bool {
-		return v.sequence < finality.sequence && v.block.Height <= finality.Height
+	maps.DeleteFunc(s.verdicts, func(_ verdictKey, v *verdictEntry) bool {
+		return v.sequence < finality.sequence && v.block.Height <= finality.Height && !v.isAwaited(s.current.generation)
 	})
 	var activeVersion uint64
 	for _, roster := range s.rosters {
@@ -267,20 +366,60 @@ func (s *state) pruneFinalized(finality *finalityEntry) {
 	s.rosters = slices.DeleteFunc(s.rosters, func(r *rosterEntry) bool { return r.Version < activeVersion })
 }
 
-// takeError returns why an invalid verdict was discarded, or else why an entry is still due.
+// takeAnswer returns the refusal of a roster or a verdict, unless only a retry could end an obsolete one.
+func (s *state) takeAnswer(entry *delivery, isRetained bool) error {
+	delete(s.unreported, entry)
+	if err := entry.getError(); isRetained || !IsRetryable(err) {
+		return err
+	}
+	return nil
+}
+
+// takeError returns why the relay has not taken an entry, once, or else why one is still pending.
 func (s *state) takeError() (err error) {
-	err, s.blameErr = s.blameErr, nil
-	for _, roster := range s.rosters {
-		if roster.isDue(s.current.generation) {
-			err = cmp.Or(err, roster.refusal)
+	for entry := range s.unreported {
+		if refusal := entry.getError(); !IsRetryable(refusal) {
+			err = cmp.Or(err, refusal)
 		}
 	}
-	for _, verdict := range s.verdicts {
-		if verdict.isDue(s.current.generation) {
-			err = cmp.Or(err, verdict.refusal)
+	clear(s.unreported)
+	addRefusal := func(entry *delivery) {
+		if entry.isAwaited(s.current.generation) || entry.isUnwritten() {
+			err = cmp.Or(err, entry.refusal)
 		}
+	}
+	for _, roster := range s.rosters {
+		addRefusal(&roster.delivery)
+	}
+	for _, verdict := range s.listPendingVerdicts() {
+		addRefusal(&verdict.delivery)
 	}
 	return cmp.Or(err, s.finality.refusal)
 }
 
-func keepLast[T any](items []T, count int) []T { return items[max(0, len(items)-count):] }
+// trimRank is what trimItems needs to know of an item.
+type trimRank struct {
+	height, sequence uint64
+	isPending        bool
+}
+
+// trimItems drops the oldest items beyond blockCountMax, first those up to finalizedHeight, and no
+// pending one.
+func trimItems[K comparable, V any](items map[K]V, finalizedHeight uint64, getRank func(K, V) trimRank) {
+	if len(items) < blockCountMax+excessCountMax {
+		return
+	}
+	var candidates []record[K]
+	for key, item := range items {
+		if rank := getRank(key, item); !rank.isPending {
+			if rank.height > finalizedHeight {
+				rank.sequence |= 1 << 63
+			}
+			candidates = append(candidates, record[K]{key, rank.sequence})
+		}
+	}
+	slices.SortFunc(candidates, func(a, b record[K]) int { return cmp.Compare(a.sequence, b.sequence) })
+	for _, candidate := range candidates[:min(len(candidates), len(items)-blockCountMax)] {
+		delete(items, candidate.value)
+	}
+}

@@ -25,7 +25,7 @@ func (v View) merge(update View) (View, error) {
 	case update.Epoch < v.Epoch:
 		return v, newStaleEpochError(update.Epoch, v.Epoch)
 	case update.Epoch > v.Epoch:
-		v = View{Epoch: update.Epoch, RosterVersion: v.RosterVersion}
+		v = View{Epoch: update.Epoch}
 	}
 	turns := append([]Turn{}, v.Turns...)
 	for _, turn := range update.Turns {

@@ -60,7 +60,7 @@ func main() {
 				if found := &apiErr; errors.As(err, &found) {
 					apiErr = *found
 				}
-				result = object{"error": err.Error(), "code": apiErr.Code, "state": apiErr.State, "retryable": witnessrelay.IsRetryable(err)}
+				result = object{"error": err.Error(), "code": apiErr.Code, "state": apiErr.State, "signed": apiErr.Signed, "retryable": witnessrelay.IsRetryable(err)}
 			}
 			result["id"] = c.ID
 			line, _ := json.Marshal(result)
