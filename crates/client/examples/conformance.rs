@@ -4,11 +4,12 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use futures_util::StreamExt;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader, stdin};
 use witness_client::types::{ChainView, Hash, PostedHeader, Roster, Verdict, VerdictBody};
-use witness_client::{Client, Result, Session};
+use witness_client::{Client, Error, Result, Session};
 
 #[derive(Deserialize)]
 struct Command {
@@ -27,6 +28,7 @@ enum Call {
     PostVerdict { height: u64, block_hash: Hash, result: Verdict, witness_root: Hash },
     PutFinalized { height: u64 },
     Synchronize,
+    FollowEvents,
     Publish { height: u64, block_hash: Hash, path: PathBuf },
     Sync { height: u64, last_height: u64, headers: Vec<PostedHeader>, path: PathBuf },
     ReadOnce { height: u64, block_hash: Hash, path: PathBuf },
@@ -44,13 +46,14 @@ async fn run_call(session: &Session, call: Call, timeout: Duration) -> Result<Va
         }
         Call::PutFinalized { height } => session.put_finalized(height).await?,
         Call::Synchronize => session.synchronize_state().await?,
+        Call::FollowEvents => drop(tokio::spawn(session.follow_events().for_each(async |_| ()))),
         Call::Publish { height, block_hash, path } => {
             let witness = std::fs::read(path).expect("the test has written the file").into();
             return Ok(json!(session.publish_witness(height, block_hash, witness, timeout).await?));
         }
         Call::Sync { height, last_height, headers, path } => {
             let mut file = std::fs::File::create(path).expect("the test's directory is writable");
-            let mut range = session.client().sync_witnesses(height..=last_height, headers, timeout);
+            let mut range = session.sync_witnesses(height..=last_height, headers, timeout);
             while let Some(witness) = range.read_witness().await? {
                 file.write_all(&witness.bytes).expect("the disk has space");
             }
@@ -81,7 +84,11 @@ async fn main() -> anyhow::Result<()> {
             let result = run_call(&session, call, Duration::from_millis(timeout_ms)).await;
             let mut result = result.unwrap_or_else(|error| {
                 let (code, state, retryable) = (error.code(), error.state(), error.is_retryable());
-                json!({ "error": error.to_string(), "code": code, "state": state, "retryable": retryable })
+                let signed = if let Error::Api { body, .. } = &error { body.signed } else { None };
+                json!({
+                    "error": error.to_string(), "code": code, "state": state, "signed": signed,
+                    "retryable": retryable,
+                })
             });
             result["id"] = id.into();
             println!("{result}");

@@ -19,10 +19,11 @@ use tokio::net::UnixListener;
 use tokio::sync::watch;
 
 use crate::connection::{
-    BodyError, Connection, RESPONSE_TIMEOUT, apply_timeout, attach_body, create_body, read_body,
-    read_json,
+    BodyError, Connection, RESPONSE_TIMEOUT, apply_timeout, attach_body, create_body, get_header,
+    read_body, read_json,
 };
 use crate::history::SyncRequest;
+use crate::session::Delivery;
 use crate::shared_buffer::{IdleBuffers, SharedBuffer};
 use crate::spare_buffer::SpareBuffer;
 use crate::types::*;
@@ -37,6 +38,20 @@ fn convert_timeout(timeout: Duration) -> u64 {
     u64::try_from(timeout.as_millis()).unwrap_or(u64::MAX)
 }
 
+/// Fails unless a response names the block of its request.
+fn check_block((height, block_hash): (u64, Hash), named_block: &str) -> Result<()> {
+    let expected = format!("{height}/{block_hash}");
+    if named_block == expected {
+        return Ok(());
+    }
+    Err(Error::InvalidResponse(format!("it names the block {named_block:?}, not {expected}")))
+}
+
+pub(crate) fn check_commitment(block: (u64, Hash), body: &CommitmentBody) -> Result<()> {
+    let Commitment { height, block_hash, .. } = body.announcement.commitment;
+    check_block(block, &format!("{height}/{block_hash}"))
+}
+
 /// A report on the largest roster takes 90 s if every member times out.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -45,13 +60,16 @@ pub type EventStream = BoxStream<'static, Result<(String, RelayEvent)>>;
 
 /// A client of one relay. Clones share a connection pool.
 ///
-/// It never retries and keeps no state: a validator should use [`crate::Session`], which does both.
+/// It keeps no state, and only a range retries: a validator should use [`crate::Session`], which does both.
 #[derive(Clone)]
 pub struct Client {
     connection: Arc<Connection>,
-    epoch: Option<u64>,
+    pub(crate) epoch: Option<u64>,
     producer: Option<PublicKey>,
     instance: Option<String>,
+    sequence: Option<RequestSequence>,
+    /// The session whose [`crate::Session::client`] this is. Its ranges are that session's.
+    pub(crate) session: Option<Arc<Delivery>>,
     spare_buffer: SpareBuffer,
     shared_buffers: Option<IdleBuffers>,
 }
@@ -61,7 +79,17 @@ impl Client {
     pub fn new(url: &str, token: &str) -> Result<Self> {
         let connection = Arc::new(Connection::new(url, token)?);
         let (epoch, producer, instance, spare_buffer, shared_buffers) = Default::default();
-        Ok(Self { connection, epoch, producer, instance, spare_buffer, shared_buffers })
+        let (sequence, session) = Default::default();
+        Ok(Self {
+            connection,
+            epoch,
+            producer,
+            instance,
+            sequence,
+            session,
+            spare_buffer,
+            shared_buffers,
+        })
     }
 
     /// Returns a clone that reads witnesses through shared memory, which saves CPU time on both sides.
@@ -87,6 +115,14 @@ impl Client {
     /// Returns a clone whose requests get 412 from a relay process with another `Relay-Instance`.
     pub fn with_instance(&self, instance: String) -> Self {
         Self { instance: Some(instance), ..self.clone() }
+    }
+
+    pub(crate) fn with_sequence(&self, sequence: RequestSequence) -> Self {
+        Self { sequence: Some(sequence), ..self.clone() }
+    }
+
+    pub(crate) fn with_session(&self, session: Option<Arc<Delivery>>) -> Self {
+        Self { session, ..self.clone() }
     }
 
     /// Returns the `Relay-Instance` of the latest response.
@@ -194,7 +230,7 @@ impl Client {
         if let Some(producer) = self.producer {
             path += &format!("{}producer={producer}", if self.epoch.is_some() { '&' } else { '?' });
         }
-        self.upload_witness(&path, Duration::ZERO, witness_len, body).await
+        self.upload_witness((height, block_hash), &path, Duration::ZERO, witness_len, body).await
     }
 
     /// Stores the `witness_len` bytes of `body` from a backup, if they match the block's commitment. The
@@ -212,18 +248,27 @@ impl Client {
         let signature = signature.map_or(String::new(), |it| format!("&signature={it}"));
         let path = format!("/v1/history/{height}/{block_hash}?timeout_ms={timeout_ms}{signature}");
         // The relay waits for its readiness, and again for the commitment.
-        self.upload_witness(&path, timeout.saturating_mul(2), witness_len, body).await
+        self.upload_witness(
+            (height, block_hash),
+            &path,
+            timeout.saturating_mul(2),
+            witness_len,
+            body,
+        )
+        .await
     }
 
     /// Returns the body of the response, whose head must arrive within `response_timeout`.
     pub(crate) async fn post_sync(
         &self,
         request: &SyncRequest,
+        should_post_headers: bool,
         timeout: Duration,
         response_timeout: Duration,
     ) -> Result<Incoming> {
         let epoch = self.epoch.map_or(String::new(), |epoch| format!("&epoch={epoch}"));
-        let path = format!("/v1/sync?timeout_ms={}{epoch}", convert_timeout(timeout));
+        let posting = if should_post_headers { "" } else { "&post_headers=false" };
+        let path = format!("/v1/sync?timeout_ms={}{epoch}{posting}", convert_timeout(timeout));
         let head = self.build_request(Method::POST, &path).header(CONTENT_TYPE, "application/json");
         let body = create_body(serde_json::to_vec(request)?);
         Ok(self.connection.send_request(head, body, response_timeout).await?.into_body())
@@ -232,6 +277,7 @@ impl Client {
     /// `wait` is how long the call at `path` may wait, beside the upload.
     async fn upload_witness(
         &self,
+        block: (u64, Hash),
         path: &str,
         wait: Duration,
         witness_len: u64,
@@ -252,7 +298,8 @@ impl Client {
         hyper::ext::on_informational(&mut request, move |_| {
             weak_call.upgrade().inspect(|call| call.send_replace(()));
         });
-        read_json(self.connection.execute_request(request, timeout).await?).await
+        let body = read_json(self.connection.execute_request(request, timeout).await?).await?;
+        check_commitment(block, &body).map(|()| body)
     }
 
     /// Waits up to `timeout` until the relay holds the whole witness, then returns its bytes.
@@ -413,6 +460,7 @@ impl Client {
         let timeout = timeout.saturating_add(RESPONSE_TIMEOUT);
         match self.connection.send_request(request, create_body(""), timeout).await {
             Ok(response) => {
+                check_block((height, block_hash), get_header(&response, WITNESS_BLOCK_HEADER)?)?;
                 WitnessStream::new(response, timeout, self.spare_buffer.clone(), shared)
             }
             Err(error) => {
@@ -454,7 +502,10 @@ impl Client {
     }
 
     fn build_request(&self, method: Method, path: &str) -> Builder {
-        let request = self.connection.build_request(method, path);
+        let mut request = self.connection.build_request(method, path);
+        if let Some(sequence) = self.sequence {
+            request = request.header(SEQUENCE_HEADER, sequence.to_string());
+        }
         match &self.instance {
             Some(instance) => request.header(EXPECTED_INSTANCE_HEADER, instance),
             None => request,

@@ -67,7 +67,8 @@ impl Connection {
         let authority = authority.parse().ok().filter(has_port).ok_or_else(|| {
             Error::InvalidArgument(format!("API URL {url:?} is not http://HOST:PORT"))
         })?;
-        let mut authorization = HeaderValue::try_from(format!("Bearer {}", token.trim()))
+        let token = token.trim_start_matches('\u{feff}').trim();
+        let mut authorization = HeaderValue::try_from(format!("Bearer {token}"))
             .map_err(|_| Error::InvalidArgument("API token contains a control character".into()))?;
         authorization.set_sensitive(true);
         let connector = BoxCloneSyncService::new(tower::service_fn(connect_socket));
@@ -164,6 +165,8 @@ async fn connect_any_address(
 async fn connect_address(address: SocketAddr) -> io::Result<TcpStream> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
     socket.set_nodelay(true)?;
+    // The kernel would otherwise retransmit an abandoned request after the socket is closed.
+    socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
     let keepalive = socket2::TcpKeepalive::new()
         .with_time(KEEPALIVE_INTERVAL)
         .with_interval(KEEPALIVE_INTERVAL);
@@ -213,6 +216,12 @@ mod tests {
         for url in ["relay:7401", "http://relay", "http://[::1]", "[::1]:7401"] {
             assert!(Connection::new(url, "token").is_ok(), "{url}");
         }
+    }
+
+    #[test]
+    fn token_may_have_a_byte_order_mark() {
+        let connection = Connection::new("relay:7401", "\u{feff}token\r\n").unwrap();
+        assert_eq!(connection.authorization, "Bearer token");
     }
 
     /// Attaches the BPF program `ret 0`.

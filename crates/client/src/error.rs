@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use witness_api_types::{ChainError, ScheduleError};
 
-use crate::types::{ErrorBody, Hash, WitnessState};
+use crate::types::{ErrorBody, Hash, PublicKey, WitnessState};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -81,6 +81,16 @@ impl Error {
         let mut error = Self::create_api(409, "witness_conflict", message);
         if let Self::Api { body, .. } = &mut error {
             body.signed = Some(true);
+        }
+        error
+    }
+
+    /// Returns the error for a witness of another producer than its header names.
+    pub(crate) fn create_producer_mismatch(expected: PublicKey, actual: PublicKey) -> Self {
+        let message = format!("the witness is that of {actual}, but its header names {expected}");
+        let mut error = Self::create_api(404, "witness_not_available", message);
+        if let Self::Api { body, .. } = &mut error {
+            (body.retryable, body.state) = (true, Some(WitnessState::HeaderMismatch));
         }
         error
     }

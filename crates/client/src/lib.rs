@@ -1,7 +1,7 @@
 //! An async client of the witness-relay validator API.
 //!
-//! A validator uses [`Session`], which retries and sends its state again when the relay restarts.
-//! Tools use [`Client`], in which each method is one request. [`types`] has the JSON bodies.
+//! A validator uses [`Session`], which retries reads and publishes, and sends its state again when the
+//! relay restarts. Tools use [`Client`], in which each method but a range is one request. [`types`] has the JSON bodies.
 //!
 //! ```no_run
 //! use std::time::Duration;

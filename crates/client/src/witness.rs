@@ -13,7 +13,8 @@ use crate::connection::{apply_timeout, get_header};
 use crate::shared_buffer::{IdleBuffers, Lease, SharedBuffer};
 use crate::spare_buffer::SpareBuffer;
 use crate::types::{
-    BUFFER_TICKET_HEADER, Hash, PROGRESS_CONTENT_TYPE, WITNESS_LENGTH_HEADER, WITNESS_ROOT_HEADER,
+    BUFFER_TICKET_HEADER, Hash, PROGRESS_CONTENT_TYPE, PublicKey, WITNESS_LENGTH_HEADER,
+    WITNESS_PRODUCER_HEADER, WITNESS_ROOT_HEADER,
 };
 use crate::{Error, Result};
 
@@ -21,6 +22,8 @@ use crate::{Error, Result};
 pub struct WitnessStream {
     pub witness_root: Hash,
     pub witness_len: u64,
+    /// The key that has signed the witness.
+    pub producer: PublicKey,
     body: Incoming,
     read_timeout: Duration,
     spare_buffer: SpareBuffer,
@@ -63,6 +66,7 @@ impl WitnessStream {
         shared: Option<(SharedBuffer, IdleBuffers)>,
     ) -> Result<Self> {
         let witness_root = parse_header(&response, WITNESS_ROOT_HEADER)?;
+        let producer = parse_header(&response, WITNESS_PRODUCER_HEADER)?;
         let body_len: u64 = parse_header(&response, "content-length")?;
         let (mut witness_len, mut shared_read) = (body_len, None);
         if get_header(&response, "content-type").is_ok_and(|it| it == PROGRESS_CONTENT_TYPE) {
@@ -81,7 +85,15 @@ impl WitnessStream {
                 Some(SharedRead { lease: Lease::new(buffer), idle_buffers, filled_len: 0 });
         }
         let body = response.into_body();
-        Ok(Self { witness_root, witness_len, body, read_timeout, spare_buffer, shared_read })
+        Ok(Self {
+            witness_root,
+            witness_len,
+            producer,
+            body,
+            read_timeout,
+            spare_buffer,
+            shared_read,
+        })
     }
 
     /// Returns whether the bytes come through shared memory.

@@ -5,6 +5,7 @@
 //! headers), and the results (verdicts, finality), which they never wait for. Every request names the
 //! relay instance and the epoch that it is meant for, so a delivery with nothing to send makes none.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -14,11 +15,14 @@ use tokio::sync::oneshot;
 
 use super::state::{State, Update};
 use crate::connection::{RESPONSE_TIMEOUT, apply_timeout};
-use crate::types::PostedHeader;
+use crate::types::{PostedHeader, RequestSequence};
 use crate::{Client, Error, Result};
 
 /// One block.
 const HEDGE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// A request with headers gets this much longer for each, so that its copies do not slow it down.
+const HEDGE_INTERVAL_PER_HEADER: Duration = Duration::from_micros(250);
 
 /// The part of a delivery that its caller waits for.
 #[derive(Clone, Copy, PartialEq)]
@@ -30,42 +34,62 @@ pub(super) enum Stage {
 
 /// One relay instance in one epoch.
 #[derive(Clone)]
-pub(super) struct Target {
+pub(crate) struct Target {
     pub client: Client,
     pub generation: u64,
+    /// The instance has the inputs of the calls up to this one.
+    pub last_call_id: u64,
 }
 
-pub(super) struct Delivery {
-    pub client: Client,
+/// Lets one task at a time send requests, and numbers them for `Request-Sequence`.
+struct Queue {
+    lock: tokio::sync::Mutex<()>,
+    id: u64,
+    next_number: AtomicU64,
+}
+
+impl Queue {
+    fn new() -> Self {
+        Self { lock: Default::default(), id: rand::random(), next_number: Default::default() }
+    }
+
+    /// Returns the client for the next request, and for its copies.
+    fn number_request(&self, target: &Target) -> Client {
+        let number = self.next_number.fetch_add(1, Ordering::Relaxed);
+        target.client.with_sequence(RequestSequence { queue_id: self.id, number })
+    }
+}
+
+pub(crate) struct Delivery {
+    pub(super) client: Client,
     state: Mutex<State>,
-    input_lock: tokio::sync::Mutex<()>,
-    result_lock: tokio::sync::Mutex<()>,
+    inputs: Queue,
+    results: Queue,
 }
 
 impl Delivery {
-    pub fn new(client: Client) -> Self {
-        let (state, input_lock, result_lock) = Default::default();
-        Self { client, state, input_lock, result_lock }
+    pub(super) fn new(client: Client) -> Self {
+        Self { client, state: Default::default(), inputs: Queue::new(), results: Queue::new() }
     }
 
-    pub fn lock_state(&self) -> MutexGuard<'_, State> {
+    pub(super) fn lock_state(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no holder panics")
     }
 
     /// Fails if the instance or the epoch is no longer that of `target`.
-    pub fn lock_target_state(&self, target: &Target) -> Result<MutexGuard<'_, State>> {
+    fn lock_target_state(&self, target: &Target) -> Result<MutexGuard<'_, State>> {
         Some(self.lock_state())
             .filter(|state| state.generation == target.generation)
             .ok_or_else(|| Error::create_retry("the relay or the epoch changed during the call"))
     }
 
     /// Returns when the relay answers, however long its host was absent.
-    pub async fn probe_relay(&self) -> Result<()> {
-        hedge_request(|| self.client.check_health()).await
+    pub(super) async fn probe_relay(&self) -> Result<()> {
+        hedge_request(0, || self.client.check_health()).await
     }
 
     /// Sends what the relay lacks, and waits for `stage`. The refusal of one update is no error here.
-    pub async fn deliver_state(self: &Arc<Self>, stage: Stage) -> Result<Target> {
+    pub(super) async fn deliver_state(self: &Arc<Self>, stage: Stage) -> Result<Target> {
         let attempts = async {
             loop {
                 let (reply, result) = oneshot::channel();
@@ -80,17 +104,17 @@ impl Delivery {
     }
 
     async fn run_delivery(self: Arc<Self>, stage: Stage, mut reply: Reply) {
-        let Some(guard) = acquire_lock(&self.input_lock, &mut reply).await else { return };
+        let Some(guard) = acquire_lock(&self.inputs.lock, &mut reply).await else { return };
         let result = self.send_inputs().await;
         drop(guard);
         let Ok(target) = result.clone() else { return drop(reply.send(result)) };
         if stage == Stage::Inputs {
             let _ = reply.send(result);
-            if let Ok(_guard) = self.result_lock.try_lock() {
+            if let Ok(_guard) = self.results.lock.try_lock() {
                 // What fails is left for the next delivery.
                 let _ = self.send_results(&target).await;
             }
-        } else if let Some(_guard) = acquire_lock(&self.result_lock, &mut reply).await {
+        } else if let Some(_guard) = acquire_lock(&self.results.lock, &mut reply).await {
             let _ = reply.send(self.send_results(&target).await.and(result));
         }
     }
@@ -100,27 +124,37 @@ impl Delivery {
             self.probe_relay().await?;
         }
         let target = self.lock_state().select_target(&self.client);
-        self.send_updates(&target, |it| matches!(it, Update::Roster(_))).await?;
-        self.send_updates(&target, |it| matches!(it, Update::View(_))).await?;
+        self.send_updates(&self.inputs, &target, |_, it| matches!(it, Update::Roster(_))).await?;
+        self.send_updates(&self.inputs, &target, |_, it| matches!(it, Update::View(_))).await?;
         self.lock_target_state(&target)?.check_view()?;
         let headers = self.lock_target_state(&target)?.blocks.list_unsent_headers();
         // 1,024 headers are about 250 KiB.
         for batch in headers.chunks(1024) {
-            match hedge_request(|| target.client.post_headers_with_roots(batch)).await {
+            let client = self.inputs.number_request(&target);
+            match hedge_request(batch.len(), || client.post_headers_with_roots(batch)).await {
                 Err(error) if error.status() != Some(507) => return Err(error),
                 // After a 507 this instance has the headers, and the next one gets them anyway.
                 _ => self.lock_target_state(&target)?.blocks.mark_sent(batch),
             }
         }
+        self.lock_state().trim_blocks();
         Ok(target)
     }
 
     async fn send_results(&self, target: &Target) -> Result<()> {
-        self.send_updates(target, |it| matches!(it, Update::Verdict(..))).await?;
-        self.send_updates(target, |it| matches!(it, Update::Finalized(_))).await
+        self.send_updates(&self.results, target, |_, it| matches!(it, Update::Verdict(..))).await?;
+        // A later finality would overtake the turns and headers that were given before it.
+        let is_due =
+            |id, it: &Update| id <= target.last_call_id && matches!(it, Update::Finalized(_));
+        self.send_updates(&self.results, target, is_due).await
     }
 
-    async fn send_updates(&self, target: &Target, is_selected: fn(&Update) -> bool) -> Result<()> {
+    async fn send_updates(
+        &self,
+        queue: &Queue,
+        target: &Target,
+        is_selected: impl Fn(u64, &Update) -> bool + Copy,
+    ) -> Result<()> {
         let mut last_id = 0;
         loop {
             let next = self.lock_target_state(target)?.prepare_update(last_id, is_selected);
@@ -133,8 +167,9 @@ impl Delivery {
                         }
                         _ => Vec::new(),
                     };
-                    let answer =
-                        hedge_request(|| send_update(&target.client, &update, &headers)).await;
+                    let client = queue.number_request(target);
+                    let request = || send_update(&client, &update, &headers);
+                    let answer = hedge_request(headers.len(), request).await;
                     if answer.is_ok() {
                         self.lock_target_state(target)?.blocks.mark_sent(&headers);
                     }
@@ -169,11 +204,12 @@ type Reply = oneshot::Sender<Result<Target>>;
 
 /// Starts `request` again at each `HEDGE_INTERVAL`, and returns the first result. TCP's backoff would
 /// otherwise delay every call for as long again as the relay's host was absent.
-async fn hedge_request<F: Future>(request: impl Fn() -> F) -> F::Output {
+async fn hedge_request<F: Future>(header_count: usize, request: impl Fn() -> F) -> F::Output {
+    let interval = HEDGE_INTERVAL + HEDGE_INTERVAL_PER_HEADER * header_count as u32;
     let mut requests = FuturesUnordered::new();
     loop {
         requests.push(request());
-        if let Ok(Some(result)) = tokio::time::timeout(HEDGE_INTERVAL, requests.next()).await {
+        if let Ok(Some(result)) = tokio::time::timeout(interval, requests.next()).await {
             return result;
         }
     }

@@ -1,31 +1,58 @@
 //! A session's event stream, which reconnects and resumes after its last event.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::StreamExt;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::RETRY_INTERVAL;
+use super::call::RETRY_INTERVAL;
 use super::delivery::{Delivery, Stage};
 use crate::types::RelayEvent;
 use crate::{EventStream, Result};
 
 /// No relay has issued this ID, so a stream that resumes after it starts with `gap`.
 const UNKNOWN_EVENT_ID: &str = "unknown";
+/// How often a follower looks for a new relay process, and how long it waits for that answer.
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct EventFollower {
     delivery: Arc<Delivery>,
     events: Option<EventStream>,
     /// `None` only before the first attempt to connect.
     last_event_id: Option<String>,
+    poll_at: Instant,
 }
 
 impl EventFollower {
     pub fn new(delivery: Arc<Delivery>) -> Self {
-        Self { delivery, events: None, last_event_id: None }
+        Self {
+            delivery,
+            events: None,
+            last_event_id: None,
+            poll_at: Instant::now() + POLL_INTERVAL,
+        }
     }
 
     pub async fn read_event(&mut self) -> Result<RelayEvent> {
+        let (delivery, mut poll_at) = (self.delivery.clone(), self.poll_at);
+        let poll_periodically = async {
+            loop {
+                sleep_until(poll_at).await;
+                poll_at = Instant::now() + POLL_INTERVAL;
+                tokio::spawn(poll_relay(delivery.clone()));
+            }
+        };
+        let result = tokio::select! {
+            biased;
+            never = poll_periodically => never,
+            result = self.wait_for_event() => result,
+        };
+        self.poll_at = poll_at;
+        result
+    }
+
+    async fn wait_for_event(&mut self) -> Result<RelayEvent> {
         loop {
             match self.read_from_connection().await {
                 Ok(Some(event)) => return Ok(event),
@@ -58,4 +85,11 @@ impl EventFollower {
         self.delivery.deliver_state(Stage::Inputs).await?;
         Ok(events)
     }
+}
+
+/// Sends what the relay has refused so far, and everything to a new process whose predecessor has left
+/// the stream silent. A failure is left to the next poll, and the validator's next call reports it.
+async fn poll_relay(delivery: Arc<Delivery>) {
+    let _ = timeout(POLL_INTERVAL, delivery.client.check_health()).await;
+    let _ = delivery.deliver_state(Stage::Inputs).await;
 }

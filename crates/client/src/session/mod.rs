@@ -1,55 +1,55 @@
 //! A validator's view of the chain, which survives restarts and replacements of its relay.
 
 mod blocks;
+mod call;
 mod delivery;
 mod event_follower;
 mod state;
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::Stream;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 use witness_api_types::ChainError;
 
-use self::delivery::{Delivery, Stage, Target};
+pub(crate) use self::call::{RangeCall, compute_wait};
+pub(crate) use self::delivery::Delivery;
+use self::delivery::{Stage, Target};
 use self::event_follower::EventFollower;
-use self::state::{Update, describe_rollback};
-use crate::connection::apply_timeout;
+use self::state::Update;
+use crate::history::WitnessRange;
 use crate::types::*;
 use crate::{Client, Error, Result, Witness};
-
-/// Short against the block interval, so that a restarted relay soon has the view again.
-const RETRY_INTERVAL: Duration = Duration::from_millis(50);
-/// The relay ends a wait at `timeout`. This leaves time for its answer, which says what is missing.
-const TIMEOUT_MARGIN: Duration = Duration::from_millis(500);
-/// The longest wait in one request: less than the 60 s after which common proxies give up.
-const REQUEST_WAIT_MAX: Duration = Duration::from_secs(30);
 
 /// Remembers what the validator has said and read, and gives it to each new relay process.
 ///
 /// A view, schedule, roster, header, verdict or finality is remembered unless the relay rejects it. If
 /// its call fails with a retryable error or is cancelled, a later call delivers it. Such a call takes
-/// at most 30 s, and one with a `timeout` ends at most 0.5 s after that. Clones share their state.
+/// at most 30 s, and one with a `timeout` ends at most 0.5 s after that. A rollback ends the other calls
+/// with `stale_epoch`. Clones share their state.
 #[derive(Clone)]
 pub struct Session {
     delivery: Arc<Delivery>,
+    client: Client,
 }
 
 impl Session {
     /// Starts in epoch 0. If the chain has had a rollback, call [`Session::put_chain`] first.
     pub fn new(client: Client) -> Self {
-        Self { delivery: Arc::new(Delivery::new(client)) }
+        let delivery = Arc::new(Delivery::new(client.with_session(None)));
+        Self { client: client.with_session(Some(delivery.clone())), delivery }
     }
 
-    /// Returns the underlying client, for calls that carry no state.
+    /// Returns the underlying client, for calls that carry no state. Its ranges are the session's.
     pub fn client(&self) -> &Client {
-        &self.delivery.client
+        &self.client
     }
 
-    /// Merges `view`. A higher `epoch` is a rollback, also while the relay is down: it replaces the turns
-    /// and finality, discards the headers above that, and ends reads and publishes with `stale_epoch`.
+    /// Merges `view`. A higher `epoch` is a rollback, also while the relay is down: it replaces the whole
+    /// view, and discards the headers above its finality.
     pub async fn put_chain(&self, view: &ChainView) -> Result<()> {
         self.put_chain_with_headers(view, &[]).await
     }
@@ -67,8 +67,7 @@ impl Session {
 
     /// Merges `schedule` in the present epoch.
     pub async fn put_schedule(&self, schedule: &ScheduleUpdate) -> Result<()> {
-        let epoch = self.delivery.lock_state().view.epoch;
-        self.put_chain(&ChainView::from_schedule(epoch, schedule)).await
+        self.put_chain(&ChainView::from_schedule(self.get_epoch(), schedule)).await
     }
 
     pub async fn put_roster(&self, roster: &Roster) -> Result<()> {
@@ -81,8 +80,12 @@ impl Session {
 
     /// Like [`Session::post_headers`], with roots that the chain states or the validator has persisted.
     pub async fn post_headers_with_roots(&self, headers: &[PostedHeader]) -> Result<()> {
-        self.delivery.lock_state().add_headers(headers);
-        self.delivery.deliver_state(Stage::Inputs).await.map(drop)
+        let epoch = {
+            let mut state = self.delivery.lock_state();
+            state.add_headers(headers);
+            state.view.epoch
+        };
+        self.delivery.run_in_epoch(epoch, self.delivery.prepare_target(epoch)).await.map(drop)
     }
 
     /// Declares finality. It fails retryably while an `invalid` verdict at or below `height` waits for
@@ -102,25 +105,39 @@ impl Session {
         witness: Bytes,
         timeout: Duration,
     ) -> Result<CommitmentBody> {
-        let (block, witness) = ((height, block_hash), &witness);
-        self.retry_call(timeout, |Target { client, generation }, _| async move {
+        let (block, epoch) = ((height, block_hash), self.get_epoch());
+        let attempt = || async {
+            let Target { client, generation, .. } = self.delivery.prepare_target(epoch).await?;
             let (producer, signed_root) = {
                 let state = self.delivery.lock_state();
                 let producer = state.view.turns.get_producer(height);
-                (producer, producer.and_then(|key| state.blocks.get_signed_root(block, key)))
+                (producer, producer.and_then(|key| state.blocks.find_root(block, key)))
             };
             // A relay whose disk is a snapshot learns the root only with the header.
-            if let Some(root) = signed_root.filter(|root| blake3::hash(witness) != root.0) {
+            if let Some(root) = signed_root.filter(|root| blake3::hash(&witness) != root.0) {
                 return Err(Error::create_publish_conflict(root));
             }
             let client = producer.map(|key| client.with_producer(key)).unwrap_or(client);
-            let body = client.publish_witness(height, block_hash, witness.clone()).await?;
-            let (signed, mut state) = (body.announcement.commitment, self.delivery.lock_state());
-            let is_replayed = state.generation != generation;
-            state.blocks.record_publish(block, signed.producer, signed.witness_root, is_replayed);
-            Ok(body)
-        })
-        .await
+            self.delivery.lock_state().blocks.count_publish(block, 1);
+            let result = client.publish_witness(height, block_hash, witness.clone()).await;
+            let mut state = self.delivery.lock_state();
+            match result {
+                Ok(body) => {
+                    let Commitment { producer, witness_root, .. } = body.announcement.commitment;
+                    let is_replayed = state.generation != generation;
+                    state.blocks.record_root(block, producer, witness_root, is_replayed);
+                    Ok(body)
+                }
+                Err(Error::Api { status, mut body }) if body.signed != Some(true) => {
+                    // The answer does not cover an attempt that the relay has yet to see, or has forgotten.
+                    let may_be_signed = state.blocks.count_publish(block, -1) > 0;
+                    body.signed = body.signed.map(|_| may_be_signed || signed_root.is_some());
+                    Err(Error::Api { status, body })
+                }
+                Err(error) => Err(error),
+            }
+        };
+        self.delivery.retry_attempt(epoch, timeout, attempt).await
     }
 
     /// Waits up to `timeout` for the whole witness, across restarts of the relay.
@@ -133,20 +150,29 @@ impl Session {
         block_hash: Hash,
         timeout: Duration,
     ) -> Result<Witness> {
-        self.retry_call(timeout, |target, remaining_time| async move {
-            let (block, wait) = ((height, block_hash), remaining_time.min(REQUEST_WAIT_MAX));
-            let producer = self.delivery.lock_target_state(&target)?.get_producer(block);
-            let stream = target.client.stream_witness(height, block_hash, wait).await?;
-            let witness = stream.read_all().await?;
+        let (block, epoch, start) = ((height, block_hash), self.get_epoch(), Instant::now());
+        let attempt = || async {
+            let Target { client, generation, .. } = self.delivery.prepare_target(epoch).await?;
+            let wait = compute_wait(timeout, start);
+            let stream = client.stream_witness(height, block_hash, wait).await?;
+            let (producer, witness) = (stream.producer, stream.read_all().await?);
             let mut state = self.delivery.lock_state();
-            if state.get_producer(block) != producer {
-                return Err(Error::create_retry("the block's producer changed during the read"));
-            }
-            let is_replayed = state.generation != target.generation;
-            state.blocks.record_read(block, producer, witness.witness_root, is_replayed)?;
-            Ok(witness)
-        })
-        .await
+            state.record_read(generation, block, producer, witness.witness_root)?;
+            state.check_epoch(epoch).map(|()| witness)
+        };
+        self.delivery.retry_attempt(epoch, timeout, attempt).await
+    }
+
+    /// Reads the witnesses at `heights`, final or not, which the relay fetches ahead of the reader. Each is
+    /// read as by [`Session::wait_for_witness`]. `headers` must have one item for each height. They are
+    /// posted, and select the blocks.
+    pub fn sync_witnesses(
+        &self,
+        heights: RangeInclusive<u64>,
+        headers: Vec<PostedHeader>,
+        timeout: Duration,
+    ) -> WitnessRange {
+        self.client.sync_witnesses(heights, headers, timeout)
     }
 
     /// Reports the result of executing the witness that [`Session::wait_for_witness`] returned.
@@ -179,52 +205,19 @@ impl Session {
 
     /// Sends whatever the relay lacks. Succeeds if the relay has stored all of it.
     ///
-    /// If an `invalid` verdict has been discarded since its own call ended, one call fails with that
-    /// error, which is not retryable.
+    /// If the relay has rejected an update since its own call ended, or has lacked the commitment of an
+    /// `invalid` verdict for 30 s, one call fails with that error, which is not retryable.
     pub async fn synchronize_state(&self) -> Result<()> {
+        let epoch = self.get_epoch();
         self.delivery.lock_state().mark_refused_unsent();
-        self.put_schedule(&ScheduleUpdate { version: 0, turns: Vec::new() }).await?;
-        self.delivery.deliver_state(Stage::Results).await?;
+        // The answer to the view confirms the process, the token and each write.
+        self.put_chain(&ChainView { epoch, ..ChainView::default() }).await?;
+        self.delivery.run_in_epoch(epoch, self.delivery.deliver_state(Stage::Results)).await?;
         self.delivery.lock_state().take_error().map_or(Ok(()), Err)
     }
 
-    /// Calls `call` with a relay process that has the state, and with the remaining time, until it
-    /// succeeds, fails permanently, `timeout` passes or the epoch rises.
-    async fn retry_call<T, F: Future<Output = Result<T>>>(
-        &self,
-        timeout: Duration,
-        call: impl Fn(Target, Duration) -> F,
-    ) -> Result<T> {
-        let (start, mut rollbacks) =
-            (Instant::now(), self.delivery.lock_state().rollbacks.subscribe());
-        let call = &call;
-        let run_attempt = |is_retry| async move {
-            if is_retry {
-                self.delivery.probe_relay().await?;
-            }
-            let target = self.delivery.deliver_state(Stage::Inputs).await?;
-            call(target, timeout.saturating_sub(start.elapsed())).await
-        };
-        let attempts = async {
-            let mut is_retry = false;
-            loop {
-                match run_attempt(std::mem::replace(&mut is_retry, true)).await {
-                    // This is no answer to the call, so it is repeated even after `timeout`.
-                    Err(error) if error.status() == Some(412) => {}
-                    Err(error)
-                        if error.is_retryable() && start.elapsed() + RETRY_INTERVAL < timeout =>
-                    {
-                        sleep(RETRY_INTERVAL).await;
-                    }
-                    result => return result,
-                }
-            }
-        };
-        tokio::select! {
-            biased;
-            _ = rollbacks.changed() => Err(describe_rollback()),
-            result = apply_timeout(timeout.saturating_add(TIMEOUT_MARGIN), attempts) => result?,
-        }
+    fn get_epoch(&self) -> u64 {
+        self.delivery.lock_state().view.epoch
     }
 
     /// Returns the relay's answer to `update`, or else the result of the delivery.
@@ -234,11 +227,15 @@ impl Session {
         headers: &[PostedHeader],
         stage: Stage,
     ) -> Result<()> {
-        let mut answer = {
+        let (mut answer, epoch) = {
             let mut state = self.delivery.lock_state();
-            state.add_update(update).inspect(|_| state.add_headers(headers))?
+            (state.add_update(update).inspect(|_| state.add_headers(headers))?, state.view.epoch)
         };
-        let result = self.delivery.deliver_state(stage).await;
-        answer.try_recv().unwrap_or(result.map(drop))
+        let result = self.delivery.run_in_epoch(epoch, self.delivery.deliver_state(stage)).await;
+        match answer.try_recv() {
+            // The view's answer says nothing about the headers that follow it.
+            Ok(Ok(())) if !headers.is_empty() => result.map(drop),
+            answer => answer.unwrap_or(result.map(drop)),
+        }
     }
 }

@@ -15,12 +15,12 @@ use super::delivery::Target;
 use crate::types::*;
 use crate::{Client, Error, Result};
 
-/// Bounds the verdicts, and the parts of the view: 36 hours of blocks. The oldest are dropped first.
-const UPDATE_COUNT_MAX: usize = 65_536;
-/// Bounds the rosters, of which a relay keeps fewer, and the finalities: the latest may be rejected.
+/// Bounds the stored verdicts: three days of blocks. The oldest are dropped first.
+const UPDATE_COUNT_MAX: usize = 131_072;
+/// Bounds the stored rosters, of which a relay keeps fewer, and the finalities: the latest may be rejected.
 const SHORT_QUEUE_LEN_MAX: usize = 16;
-/// A relay that is ready may never get the commitment of a verdict. Finality waits this long for it.
-const BLAME_TIMEOUT: Duration = Duration::from_secs(30);
+/// A relay that is ready may never get the commitment of a verdict. Calls wait this long for it.
+const VERDICT_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The empty part of the view that a new instance or epoch needs. It is never dropped for an error.
 const REPLAY_ID: u64 = u64::MAX;
@@ -47,6 +47,8 @@ struct Entry {
     refusal: Option<Error>,
     /// The time of the current instance's first retryable 409.
     conflict_time: Option<Instant>,
+    /// The instance has lacked the commitment of this verdict for too long, so no call waits for it.
+    is_overdue: bool,
     /// Receives the relay's first answer.
     reply: Option<oneshot::Sender<Result<()>>>,
 }
@@ -63,14 +65,14 @@ pub(super) struct State {
     instance: String,
     /// Rises with each new instance and epoch.
     pub generation: u64,
-    /// Why an `invalid` verdict was discarded after its call had ended, until that is reported.
-    blame_error: Option<Error>,
+    /// The updates that the relay has not taken after their calls had ended, until that is reported.
+    unreported: BTreeMap<u64, Entry>,
 }
 
 impl Entry {
     fn new(update: Update, reply: Option<oneshot::Sender<Result<()>>>) -> Self {
-        let (is_sent, is_confirmed, refusal, conflict_time) = Default::default();
-        Self { update, is_sent, is_confirmed, refusal, conflict_time, reply }
+        let (is_sent, is_confirmed, refusal, conflict_time, is_overdue) = Default::default();
+        Self { update, is_sent, is_confirmed, refusal, conflict_time, is_overdue, reply }
     }
 
     /// Removes what `later` repeats or corrects, and returns whether that is the whole update. Only a
@@ -91,14 +93,19 @@ impl Entry {
             (Update::Roster(old), Update::Roster(new)) => {
                 old == new || (!self.is_confirmed && old.version == new.version)
             }
+            (Update::Finalized(old), Update::Finalized(new)) => old == new,
             _ => false,
         }
     }
 
-    /// Returns the height of an `invalid` verdict that the current instance lacks.
+    fn is_awaited(&self) -> bool {
+        !self.is_sent && !self.is_overdue
+    }
+
+    /// Returns the height of an `invalid` verdict that finality waits for.
     fn get_blame_height(&self) -> Option<u64> {
         let Update::Verdict((height, _), body) = self.update else { return None };
-        (body.result == Verdict::Invalid && !self.is_sent).then_some(height)
+        (body.result == Verdict::Invalid && self.is_awaited()).then_some(height)
     }
 }
 
@@ -106,31 +113,53 @@ impl State {
     /// Remembers `update`, unless any relay would reject it. The receiver gets the relay's first answer.
     pub fn add_update(&mut self, update: Update) -> Result<oneshot::Receiver<Result<()>>> {
         if let Update::View(view) = &update {
-            let merged = self.view.merge_view(view)?;
+            // Its finality may lie in the turns of a part that is still pending.
+            let is_covered = |height: &u64| {
+                view.epoch == self.view.epoch && self.find_last_pending_height() >= Some(*height)
+            };
+            let finalized_height = view.finalized_height.filter(|it| !is_covered(it));
+            let merged = self.view.merge_view(&View { finalized_height, ..view.clone() })?;
             self.view.roster_version = merged.roster_version;
             if merged.epoch > self.view.epoch {
                 self.start_epoch(view);
             }
         }
         self.entries.retain(|id, entry| *id == REPLAY_ID || !entry.remove_replaced_part(&update));
-        let is_short = matches!(update, Update::Roster(_) | Update::Finalized(_));
+        self.unreported.retain(|_, entry| !entry.remove_replaced_part(&update));
+        let is_finality = matches!(update, Update::Finalized(_));
+        let is_short = is_finality || matches!(update, Update::Roster(_));
         let count_max = if is_short { SHORT_QUEUE_LEN_MAX } else { UPDATE_COUNT_MAX };
         let kind = discriminant(&update);
-        let mut same_kind = self.entries.iter().filter(|(_, it)| discriminant(&it.update) == kind);
-        if let Some((&id, _)) = same_kind.nth_back(count_max - 1) {
+        let same_kind = self.entries.iter().filter(|(_, it)| discriminant(&it.update) == kind);
+        let excess = same_kind.rev().skip(count_max - 1);
+        let obsolete = excess.filter(|(_, it)| is_finality || it.is_confirmed || it.is_overdue);
+        for id in Vec::from_iter(obsolete.map(|(id, _)| *id)) {
             self.entries.remove(&id);
         }
-        let (reply, answer) = oneshot::channel();
-        self.last_call_id += 1;
-        self.entries.insert(self.last_call_id, Entry::new(update, Some(reply)));
+        let ((reply, answer), id) = (oneshot::channel(), self.create_call_id());
+        self.entries.insert(id, Entry::new(update, Some(reply)));
         Ok(answer)
+    }
+
+    pub fn create_call_id(&mut self) -> u64 {
+        self.last_call_id += 1;
+        self.last_call_id
+    }
+
+    fn find_last_pending_height(&self) -> Option<u64> {
+        let heights = self.entries.values().filter_map(|entry| match &entry.update {
+            Update::View(part) => part.turns.get_last_height(),
+            _ => None,
+        });
+        heights.max()
     }
 
     fn start_epoch(&mut self, view: &View) {
         self.view = view.clone();
         self.blocks.headers.retain(|(height, _), _| Some(*height) <= view.finalized_height);
-        let abandoned = (self.entries)
-            .extract_if(.., |_, it| matches!(it.update, Update::View(_) | Update::Finalized(_)));
+        let is_abandoned = |it: &Entry| matches!(it.update, Update::View(_) | Update::Finalized(_));
+        self.unreported.retain(|_, it| !is_abandoned(it));
+        let abandoned = self.entries.extract_if(.., |_, it| is_abandoned(it));
         for reply in abandoned.filter_map(|(_, entry)| entry.reply) {
             let _ = reply.send(Err(describe_rollback()));
         }
@@ -145,17 +174,27 @@ impl State {
     }
 
     pub fn add_headers(&mut self, headers: &[PostedHeader]) {
-        self.last_call_id += 1;
-        self.blocks.add_headers(headers, self.last_call_id);
+        let call_id = self.create_call_id();
+        self.blocks.add_headers(headers, call_id);
     }
 
-    /// Returns the producer that the block's header names, or else the schedule.
-    pub fn get_producer(&self, block: Block) -> Option<PublicKey> {
-        self.blocks
-            .headers
-            .get(&block)
-            .map(|it| it.producer)
-            .or(self.view.turns.get_producer(block.0))
+    pub fn check_epoch(&self, epoch: u64) -> Result<()> {
+        if epoch == self.view.epoch { Ok(()) } else { Err(describe_rollback()) }
+    }
+
+    /// Records the root of `producer`, which was read in `generation`. Fails if it must not be executed.
+    pub fn record_read(
+        &mut self,
+        generation: u64,
+        block: Block,
+        producer: PublicKey,
+        root: Hash,
+    ) -> Result<()> {
+        self.blocks.record_read(block, producer, root, generation != self.generation)
+    }
+
+    pub fn trim_blocks(&mut self) {
+        self.blocks.trim_entries(self.view.finalized_height);
     }
 
     /// Returns the instance that has answered `client` last. A new one lacks everything.
@@ -164,23 +203,26 @@ impl State {
         if self.instance != instance {
             self.instance.clone_from(&instance);
             self.start_generation();
-            self.entries.values_mut().for_each(|it| (it.is_sent, it.conflict_time) = (false, None));
+            for (id, entry) in &mut self.entries {
+                (entry.is_sent, entry.conflict_time, entry.is_overdue) = (false, None, false);
+                self.unreported.remove(id);
+            }
             self.blocks.headers.values_mut().for_each(|entry| entry.is_sent = false);
         }
         self.view.roster_version = self.view.roster_version.max(client.get_roster_version());
         let client = client.with_epoch(self.view.epoch).with_instance(instance);
-        Target { client, generation: self.generation }
+        Target { client, generation: self.generation, last_call_id: self.last_call_id }
     }
 
     /// Returns the first selected update after `last_id` that the instance lacks, as it is to be sent,
     /// or else the error that is its answer.
     pub fn prepare_update(
-        &mut self,
+        &self,
         last_id: u64,
-        is_selected: fn(&Update) -> bool,
+        is_selected: impl Fn(u64, &Update) -> bool,
     ) -> Option<(u64, Result<Update>)> {
         let mut entries = self.entries.range((Excluded(last_id), Unbounded));
-        let (&id, entry) = entries.find(|(_, it)| !it.is_sent && is_selected(&it.update))?;
+        let (&id, entry) = entries.find(|(id, it)| !it.is_sent && is_selected(**id, &it.update))?;
         let update = match entry.update.clone() {
             Update::View(part) => self.build_view(&part).map(Update::View),
             update @ Update::Finalized(height) => self.check_blames(height).map(|()| update),
@@ -191,7 +233,10 @@ impl State {
 
     /// Returns the whole view with `part`. Its finality stays below the undelivered `invalid` verdicts.
     fn build_view(&self, part: &View) -> Result<View> {
-        let view = self.view.merge_view(part)?;
+        // Another part may have the turns of that finality, which then follows as an update of its own.
+        let last_height = self.view.turns.get_last_height().max(part.turns.get_last_height());
+        let finalized_height = part.finalized_height.filter(|it| Some(*it) <= last_height);
+        let view = self.view.merge_view(&View { finalized_height, ..part.clone() })?;
         let blame_heights = self.entries.values().filter_map(Entry::get_blame_height);
         let limits = blame_heights.map(|height| height.checked_sub(1));
         Ok(View {
@@ -207,26 +252,15 @@ impl State {
     }
 
     /// Fails while the relay has yet to take an `invalid` verdict at or below `finalized_height`, because
-    /// it might then never learn whom to blame. Discards such a verdict after `BLAME_TIMEOUT`.
-    fn check_blames(&mut self, finalized_height: u64) -> Result<()> {
-        let refusals = self.entries.iter().filter_map(|(id, entry)| {
-            entry.get_blame_height().filter(|height| *height <= finalized_height)?;
-            let is_expired = entry.conflict_time.is_some_and(|it| it.elapsed() >= BLAME_TIMEOUT);
-            let refusal = entry.refusal.clone();
-            Some((
-                *id,
-                refusal.unwrap_or_else(|| Error::create_retry("a verdict is due")),
-                is_expired,
-            ))
-        });
-        for (id, mut error, is_expired) in Vec::from_iter(refusals) {
-            match &mut error {
-                Error::Api { status: 409, body } if is_expired => body.retryable = false,
-                _ => return Err(error),
-            }
-            self.record_answer(id, Err(error));
+    /// it might then never learn whom to blame.
+    fn check_blames(&self, finalized_height: u64) -> Result<()> {
+        let mut entries = self.entries.values();
+        match entries.find(|it| it.get_blame_height().is_some_and(|it| it <= finalized_height)) {
+            // A 507 would count as the answer to the finality.
+            Some(entry) => Err((entry.refusal.clone().filter(|it| it.status() != Some(507)))
+                .unwrap_or_else(|| Error::create_retry("a verdict is due"))),
+            None => Ok(()),
         }
-        Ok(())
     }
 
     /// Makes the next delivery ask whether the relay has written the updates that got a 507.
@@ -234,9 +268,11 @@ impl State {
         self.entries.values_mut().for_each(|entry| entry.is_sent &= entry.refusal.is_none());
     }
 
-    /// Returns why an `invalid` verdict was discarded since the last call, or an update is undelivered.
+    /// Returns why the relay has not taken an update, once, or else why one is still pending.
     pub fn take_error(&mut self) -> Option<Error> {
-        self.blame_error.take().or_else(|| self.entries.values().find_map(|it| it.refusal.clone()))
+        let mut pending = self.entries.values().filter(|it| !it.is_overdue);
+        let mut unreported = std::mem::take(&mut self.unreported).into_values();
+        unreported.find_map(|it| it.refusal).or_else(|| pending.find_map(|it| it.refusal.clone()))
     }
 
     /// Records the current instance's answer to an update.
@@ -246,6 +282,10 @@ impl State {
             entry.reply.take().is_some_and(|reply| reply.send(answer.clone()).is_ok());
         // After a 507 the relay has applied the update, and retries the write for as long as it runs.
         let is_applied = answer.as_ref().err().is_none_or(|error| error.status() == Some(507));
+        let was_overdue = std::mem::take(&mut entry.is_overdue);
+        if is_applied {
+            self.unreported.remove(&id);
+        }
         match (&entry.update, answer) {
             (Update::View(_), _) if is_applied => self.confirm_view(id),
             (_, Ok(())) => {
@@ -254,18 +294,33 @@ impl State {
                     self.prune_finalized(height, id);
                 }
             }
-            (_, Err(error)) if error.is_retryable() || id == REPLAY_ID => {
-                if error.status() == Some(409) {
-                    entry.conflict_time.get_or_insert_with(Instant::now);
+            (update, Err(error)) if error.is_retryable() || id == REPLAY_ID => {
+                if error.status() == Some(409) && matches!(update, Update::Verdict(..)) {
+                    let conflict_time = entry.conflict_time.get_or_insert_with(Instant::now);
+                    entry.is_overdue = conflict_time.elapsed() >= VERDICT_TIMEOUT;
                 }
-                (entry.is_sent, entry.refusal) = (is_applied, Some(error));
+                (entry.is_sent, entry.refusal) = (is_applied, Some(error.clone()));
+                if entry.is_overdue && !was_overdue {
+                    self.record_loss(id, error);
+                }
             }
             (_, Err(error)) => {
-                if entry.get_blame_height().is_some() && !entry.is_confirmed && !is_reported {
-                    self.blame_error = Some(error);
+                if !is_reported && !was_overdue {
+                    self.record_loss(id, error);
                 }
                 self.entries.remove(&id);
             }
+        }
+    }
+
+    /// A relay that cannot take another verdict than `invalid` has no evidence that it could withdraw.
+    fn record_loss(&mut self, id: u64, mut error: Error) {
+        let update = self.entries[&id].update.clone();
+        if let Error::Api { body, .. } = &mut error {
+            body.retryable = false;
+        }
+        if !matches!(update, Update::Verdict(_, body) if body.result != Verdict::Invalid) {
+            self.unreported.insert(id, Entry { refusal: Some(error), ..Entry::new(update, None) });
         }
     }
 
@@ -285,11 +340,15 @@ impl State {
         self.view.turns.remove_turns_below(height.max(oldest_turn.map_or(0, |it| it.first_height)));
     }
 
-    /// Discards what ends at or below `finalized_height`, and was said before the call `last_id`.
+    /// Discards what ends at or below `finalized_height`, was said before the call `last_id`, and is
+    /// no longer pending.
     fn prune_finalized(&mut self, finalized_height: u64, last_id: u64) {
         self.view.finalized_height = self.view.finalized_height.max(Some(finalized_height));
         let is_needed = |id, height| id > last_id || height > finalized_height;
-        self.blocks.headers.retain(|(height, _), entry| is_needed(entry.sequence.0, *height));
+        (self.blocks.headers)
+            .retain(|(height, _), entry| is_needed(entry.sequence.0, *height) || !entry.is_sent);
+        (self.unreported)
+            .retain(|_, it| !matches!(it.update, Update::Finalized(it) if it <= finalized_height));
         let active_versions = self.entries.values().filter_map(|entry| match &entry.update {
             Update::Roster(it) if entry.is_confirmed && it.effective_height <= finalized_height => {
                 Some(it.version)
@@ -298,7 +357,7 @@ impl State {
         });
         let active_version = active_versions.max();
         self.entries.retain(|&id, entry| match &entry.update {
-            Update::Verdict((height, _), _) => is_needed(id, *height) || entry.reply.is_some(),
+            Update::Verdict((height, _), _) => is_needed(id, *height) || entry.is_awaited(),
             Update::Roster(roster) => id > last_id || Some(roster.version) >= active_version,
             Update::Finalized(height) => id == last_id || is_needed(id, *height),
             Update::View(_) => true,

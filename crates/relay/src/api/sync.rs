@@ -21,7 +21,7 @@ use serde_json::value::RawValue;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 use witness_client::history::{
-    DEFAULT_SYNC_TIMEOUT, SYNC_CONTENT_TYPE, SYNC_HEIGHTS_MAX, SyncRequest,
+    DEFAULT_SYNC_TIMEOUT, SYNC_CONTENT_TYPE, SYNC_HEIGHTS_MAX, SyncRequest, check_heights,
 };
 use witness_commitment::Commitment;
 use witness_protocol::{BlockId, PREFETCH_BLOCKS_MAX, PostedHeader, WitnessState};
@@ -96,24 +96,8 @@ fn sort_headers(request: SyncRequest) -> Result<Vec<PostedHeader>, ApiError> {
         )));
     }
     headers.sort_unstable_by_key(|header| header.height);
-    let (mut heights, mut actual) =
-        (first_height..=last_height, headers.iter().map(|it| it.height));
-    let problem = loop {
-        match (heights.next(), actual.next()) {
-            (None, None) => return Ok(headers),
-            (expected, actual) if expected == actual => {}
-            (Some(height), actual) if actual.is_none_or(|it| it > height) => {
-                break format!("no item at height {height}");
-            }
-            (_, actual) => {
-                break format!("an excess item at height {}", actual.unwrap_or_default());
-            }
-        }
-    };
-    Err(ApiError::invalid_request(format!(
-        "headers has {problem}: expected one for each height from {first_height} to {last_height}, \
-         because the relay cannot know which block is on the chain"
-    )))
+    check_heights(first_height..=last_height, &headers).map_err(ApiError::invalid_request)?;
+    Ok(headers)
 }
 
 fn get_block(header: &PostedHeader) -> BlockId {

@@ -188,6 +188,8 @@ async fn delivers_the_last_roster_of_a_version_from_an_outage() {
         session.put_roster(&build_roster(&network[0], version, uplink_mbit)).await.unwrap_err();
     }
     network[0].start().await;
+    // Only the roster of version 3 has no correction.
+    assert_eq!(session.synchronize_state().await.unwrap_err().code(), Some("invalid_request"));
     session.synchronize_state().await.unwrap();
     assert_eq!(session.client().get_roster().await.unwrap(), build_roster(&network[0], 2, 1000));
 }
@@ -375,6 +377,7 @@ async fn resends_no_roster_that_finality_has_made_obsolete() {
         let roster = build_roster(&network[0], version, 1000);
         session.put_roster(&Roster { effective_height: version, ..roster }).await.unwrap();
     }
+    session.put_schedule(&build_schedule()).await.unwrap();
     session.put_finalized(3).await.unwrap();
     restart_with_empty_disk(&mut network[0]).await;
     session.synchronize_state().await.unwrap();

@@ -65,7 +65,13 @@ impl<'a> ChainState<'a> {
 
     /// Returns when the running process has everything that the validator has said.
     pub async fn synchronize_state(&self) -> Result<()> {
-        self.retry_call(|| self.session.synchronize_state()).await.context("the replay")
+        loop {
+            match self.retry_call(|| self.session.synchronize_state()).await {
+                // As in `advance_finality`, whose retry has yet to take this answer.
+                Err(error) if error.code() == Some("finality_above_schedule") => {}
+                result => return result.context("the replay"),
+            }
+        }
     }
 
     /// Records `event` before its call, because any later call of the session may deliver it.
