@@ -2,8 +2,8 @@
 
 A driver takes the API address and the token as arguments, and one JSON command per line, each with
 `id`, `call` and `timeout_ms`. The first is `put_chain`. It runs them concurrently, and prints one
-line for each: the `id` with the result, or with `error`, `code`, `state` and `retryable`. Witnesses
-are in the file `path`.
+line for each: the `id` with the result, or with `error`, `code`, `state`, `signed` and `retryable`.
+Witnesses are in the file `path`.
 """
 
 import json
@@ -12,7 +12,7 @@ import sys
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future
-from functools import cache
+from functools import cache, partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
@@ -21,6 +21,7 @@ from relay import RELEASE_DIRECTORY, REPOSITORY, TIMEOUT_S, Relay, Response, run
 
 LANGUAGES = ["rust", "go", "python"]
 Json = dict[str, Any]
+Forward = Callable[[], Response]
 
 
 @cache
@@ -44,7 +45,7 @@ class Driver:
         command = [*build_program(language, "conformance"), api_address, token]
         pipe = subprocess.PIPE
         self.process = subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True)
-        self._directory = directory
+        self.language, self._directory = language, directory
         self._results: list[Future[Json]] = []
         threading.Thread(target=self._read_results, daemon=True).start()
 
@@ -94,11 +95,15 @@ def encode_response(response: Response) -> bytes:
 
 
 class Proxy(ThreadingHTTPServer):
-    """Forwards each request to `relay`, and sends what `alter_response` makes of the response."""
+    """Forwards each request to `relay`, and sends what `alter_response` makes of the response.
+
+    `route_request` gets a request's line and a function that forwards it. None closes the connection.
+    """
 
     def __init__(self, relay: Relay) -> None:
         self.relay = relay
         self.alter_response: Callable[[str, Response], bytes] = lambda _, it: encode_response(it)
+        self.route_request: Callable[[str, Forward], Response | None] = lambda _, it: it()
         super().__init__(("127.0.0.1", 0), ProxyHandler)
         self.address = f"127.0.0.1:{self.server_port}"
         threading.Thread(target=self.serve_forever, args=[0.01], daemon=True).start()
@@ -110,9 +115,11 @@ class ProxyHandler(BaseHTTPRequestHandler):
 
     def forward_request(self) -> None:
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        headers = {k: v for k, v in self.headers.items() if k.lower() == "if-relay-instance"}
-        response = self.server.relay.send_request(self.command, self.path, body, headers)
-        self.wfile.write(self.server.alter_response(f"{self.command} {self.path}", response))
-        self.close_connection = True
+        names = ("if-relay-instance", "request-sequence")
+        headers = {k: v for k, v in self.headers.items() if k.lower() in names}
+        forward = partial(self.server.relay.send_request, self.command, self.path, body, headers)
+        request, self.close_connection = f"{self.command} {self.path}", True
+        if response := self.server.route_request(request, forward):
+            self.wfile.write(self.server.alter_response(request, response))
 
     do_GET = do_POST = do_PUT = forward_request

@@ -91,6 +91,8 @@ def test_example_validator_survives_the_first_failure_of_each_call(
             content = json.dumps(error if is_pruned else result).encode()
             self.send_response(404 if is_pruned else 200)
             self.send_header("Relay-Instance", "1")
+            self.send_header("Witness-Block", format_block(1))
+            self.send_header("Witness-Producer", "11" * 32)
             self.send_header("Witness-Root", "ab" * 32)
             self.send_header("Content-Length", str(len(content)))
             self.end_headers()
