@@ -42,11 +42,11 @@ def require_file_system(name: str) -> None:
         pytest.skip(f"the kernel lacks {name}")
 
 
-def create_image(path: Path, file_system: str) -> None:
+def create_image(path: Path, file_system: str, *options: str) -> None:
     require_file_system(file_system)
     with path.open("wb") as file:
         file.truncate(IMAGE_BYTES)
-    run_command(f"mkfs.{file_system}", "-q", path)
+    run_command(f"mkfs.{file_system}", "-q", *options, path)
 
 
 @pytest.fixture
@@ -108,6 +108,38 @@ def test_record_survives_remounts_and_a_power_loss_on_another_device(
     with mount(tmp_path / "other", "-o", "loop", image), mount(volume, "-o", "loop", crashed_image):
         assert_continues(producer, 4)
         assert_refuses_copy(producer, volume)
+
+
+def restore_with_inode_number(path: Path) -> None:
+    """Replace `path` with a copy that has its inode number, which ext4 reuses."""
+    inode, content = path.stat().st_ino, path.read_bytes()
+    path.unlink()
+    for index in range(100):
+        copy = path.with_name(f"copy-{path.name}-{index}")
+        copy.write_bytes(content)
+        if copy.stat().st_ino == inode:
+            copy.rename(path)
+            return
+    pytest.fail(f"no new file got the inode number {inode}")
+
+
+@pytest.mark.parametrize("has_signed", [False, True])
+def test_copy_with_the_same_inode_number_is_refused_without_birth_times(
+    producer: Relay, tmp_path: Path, has_signed: bool
+) -> None:
+    image, volume = tmp_path / "image", tmp_path / "volume"
+    create_image(image, "ext4", "-I", "128")
+    with mount(volume, "-o", "loop", image):
+        generate_key(producer, volume)
+    if has_signed:
+        with mount(volume, "-o", "loop", image):
+            assert publish_blocks(producer, {1: b"first"}) == [200]
+    with mount(volume, "-o", "loop", image):
+        if has_signed:
+            assert_continues(producer, 2)
+        [path] = volume.glob("*.redb" if has_signed else "*.unused")
+        restore_with_inode_number(path)
+        assert publish_blocks(producer, {9: b"first"}) == [503]
 
 
 @pytest.mark.parametrize("options", ["xino=off,", "xino=on,"])

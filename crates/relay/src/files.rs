@@ -5,10 +5,9 @@ use std::io::{self, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
-use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use rustix::fs::{Access, AtFlags, StatxFlags, access, statx};
+use rustix::fs::{Access, access};
 use serde::de::DeserializeOwned;
 pub use witness_os::files::*;
 
@@ -76,20 +75,6 @@ pub fn check_writable_directory(path: &Path) -> Result<()> {
 pub fn is_same_file(first: &Path, second: &Path) -> bool {
     let read_id = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
     read_id(first).is_some_and(|id| read_id(second) == Some(id))
-}
-
-/// Returns the inode number of `file`, and its birth time in nanoseconds, or 0 if the file system has
-/// none. No program that copies files can set them. The device number can change at a reboot.
-pub fn read_inode_identity(file: &File) -> io::Result<(u64, u128)> {
-    let metadata = file.metadata()?;
-    let created_at = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    Ok((metadata.ino(), created_at.unwrap_or_default().as_nanos()))
-}
-
-/// Returns the ID that tells a btrfs snapshot from its origin, whose inodes it has. It is 0 on other file
-/// systems, and before Linux 6.10. btrfs reports it although rustix has no flag to request it.
-pub fn read_subvolume_id(file: &File) -> u64 {
-    statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::INO).map_or(0, |status| status.stx_subvol)
 }
 
 /// Takes a read lock on `len` bytes of `file` from `offset`, until the file is closed.

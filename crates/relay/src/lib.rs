@@ -28,6 +28,7 @@ mod handle;
 mod host_usage;
 #[doc(hidden)]
 pub mod html;
+mod inode_identity;
 pub mod keys;
 #[doc(hidden)]
 pub mod logging;

@@ -8,7 +8,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use witness_commitment::PublicKey;
 
-use crate::files::{read_inode_identity, read_subvolume_id, sync_parent_directory};
+use crate::files::sync_parent_directory;
+use crate::inode_identity::{
+    InodeIdentity, list_matching_identities, read_inode_identity, read_subvolume_id,
+};
 
 /// The file `KEYFILE.unused`. It names the key and its own inode, so a copy of it is invalid.
 pub(crate) struct UnusedMarker {
@@ -26,7 +29,7 @@ impl UnusedMarker {
             // It belongs to an earlier key of this name.
             _ = fs::remove_file(&self.path);
             let mut file = File::create_new(&self.path)?;
-            file.write_all(self.format_text(&file)?.as_bytes())?;
+            file.write_all(self.format_text(&file, read_inode_identity(&file)?).as_bytes())?;
             file.sync_all()?;
             sync_parent_directory(&self.path)
         };
@@ -38,7 +41,9 @@ impl UnusedMarker {
             // Every container of an image has the inode of a lower overlayfs layer. This copies it up.
             _ = File::options().write(true).open(&self.path);
             let file = File::open(&self.path)?;
-            io::Result::Ok(io::read_to_string((&file).take(1024))? == self.format_text(&file)?)
+            let text = io::read_to_string((&file).take(1024))?;
+            let identities = list_matching_identities(&file)?;
+            io::Result::Ok(identities.into_iter().any(|it| text == self.format_text(&file, it)))
         };
         compare_text().unwrap_or(false)
     }
@@ -61,13 +66,12 @@ impl UnusedMarker {
         })
     }
 
-    fn format_text(&self, file: &File) -> io::Result<String> {
-        let (inode, created_at_ns) = read_inode_identity(file)?;
-        Ok(format!(
+    fn format_text(&self, file: &File, (inode, created_at): InodeIdentity) -> String {
+        format!(
             "The key {} has signed nothing. Its first start as a producer removes this file.\n\
-             inode {inode} of subvolume {}, created at {created_at_ns}\n",
+             inode {inode} of subvolume {}, created at {created_at}\n",
             self.producer,
             read_subvolume_id(file)
-        ))
+        )
     }
 }

@@ -10,7 +10,9 @@ use redb::{ReadableDatabase, ReadableTable, StorageBackend, TableDefinition};
 use super::error::classify_read_error;
 use super::lock_file::Confirmation;
 use super::{Changes, DatabaseError, Rows};
-use crate::files::{read_inode_identity, read_subvolume_id};
+use crate::inode_identity::{
+    InodeIdentity, list_matching_identities, read_inode_identity, read_subvolume_id,
+};
 
 /// Covers the tables, the encoding of records and the body files. Raise it for every new kind or
 /// field of a record, so that earlier releases refuse the store.
@@ -81,11 +83,9 @@ pub(super) fn read_file(
     if format_version != FIRST_FORMAT_VERSION {
         verify_row_checksum(&rows, row_checksum)?;
     }
-    // Format 1 has no hash. The kernel that wrote the file may have reported no birth time, and
-    // either kernel no subvolume.
-    let identity = read_inode_identity(file)?;
-    let may_be_outdated = ![0, hash_inode(identity), hash_inode((identity.0, 0))]
-        .contains(&inode_hash)
+    // Format 1 has no hash. Either kernel may report no subvolume.
+    let mut matching_hashes = list_matching_identities(file)?.into_iter().map(hash_inode);
+    let may_be_outdated = (inode_hash != 0 && !matching_hashes.any(|hash| hash == inode_hash))
         || (subvolume_id != 0 && ![0, subvolume_id].contains(&read_subvolume_id(file)));
     Ok(FileContent { format_version, sequence, database_id, rows, may_be_outdated })
 }
@@ -199,6 +199,6 @@ pub(super) fn verify_row_checksum(rows: &Rows, expected: u64) -> Result<(), Data
     }
 }
 
-fn hash_inode((inode, created_at_ns): (u64, u128)) -> u64 {
-    hash_row(&inode.to_string(), &created_at_ns.to_string())
+fn hash_inode((inode, created_at): InodeIdentity) -> u64 {
+    hash_row(&inode.to_string(), &created_at.to_string())
 }
