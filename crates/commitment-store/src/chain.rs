@@ -25,13 +25,22 @@ struct HeaderEntry {
     rejected: Option<Box<VerifiedAnnouncement>>,
     /// Read from disk, and not posted since the start. It says nothing about the chain's height.
     is_restored: bool,
+    /// `witness_root` was read from disk, and has not been posted since the start.
+    is_root_restored: bool,
     /// Its key in `Chain::evictable_blocks`, if it is there.
     sequence: u64,
 }
 
 impl HeaderEntry {
     fn new(PostedHeader { producer, witness_root, .. }: PostedHeader, is_restored: bool) -> Self {
-        Self { producer, witness_root, rejected: None, is_restored, sequence: 0 }
+        Self {
+            producer,
+            witness_root,
+            rejected: None,
+            is_restored,
+            is_root_restored: is_restored,
+            sequence: 0,
+        }
     }
 }
 
@@ -184,6 +193,7 @@ impl Chain {
         let key = CommitmentKey::from(header.get_header());
         if let Some(entry) = self.get_header_entry_mut(&key) {
             entry.witness_root = header.witness_root.or(entry.witness_root);
+            entry.is_root_restored &= header.witness_root.is_none();
             if !std::mem::take(&mut entry.is_restored) {
                 return false;
             }
@@ -235,6 +245,10 @@ impl Chain {
 
     pub fn get_header_root(&self, key: &CommitmentKey) -> Option<Hash> {
         self.get_header_entry(key)?.witness_root
+    }
+
+    pub fn is_root_restored(&self, key: &CommitmentKey) -> bool {
+        self.get_header_entry(key).is_some_and(|entry| entry.is_root_restored)
     }
 
     pub fn get_rejected(&self, key: &CommitmentKey) -> Option<VerifiedAnnouncement> {

@@ -13,6 +13,8 @@ const ATTEMPT_US: u64 = 5 * SECOND_US;
 /// holds cause ever fewer searches.
 const DELAY_FACTOR: u64 = 4;
 const DELAY_US_MAX: u64 = 3600 * SECOND_US;
+/// Each search that succeeds permits one more at a time, up to this. After a failure there is only one.
+const SEARCHES_MAX: usize = 8;
 /// Each search that fails lengthens the pause before the next one by a second, up to this.
 const SEARCH_PAUSE_US_MAX: u64 = 60 * SECOND_US;
 
@@ -40,9 +42,11 @@ pub(crate) struct Backfill {
     /// Each entry is in one of these two.
     delayed: BTreeSet<(Timestamp, BlockId)>,
     due: BTreeSet<BlockId>,
-    /// The one block that is sought although no peer is known to hold it.
-    searched: Option<BlockId>,
-    /// The delayed blocks that wait to become `searched`, each with its `delay_us`.
+    /// The blocks that are sought although no peer is known to hold them.
+    searched: BTreeSet<BlockId>,
+    /// The searches that have succeeded since the last failure.
+    success_count: usize,
+    /// The delayed blocks that wait to enter `searched`, each with its `delay_us`.
     search_queue: BTreeSet<(u64, Reverse<BlockId>)>,
     search_at: Timestamp,
     search_pause_us: u64,
@@ -62,8 +66,8 @@ impl Backfill {
     }
 
     pub fn remove_block(&mut self, block: BlockId) {
-        if self.searched == Some(block) {
-            self.search_pause_us = 0;
+        if self.searched.contains(&block) {
+            (self.search_pause_us, self.success_count) = (0, self.success_count + 1);
         }
         self.unschedule_block(block);
         self.abandoned.remove(&block);
@@ -106,7 +110,7 @@ impl Backfill {
         self.search_queue.remove(&(entry.delay_us, Reverse(block)));
         self.due.remove(&block);
         self.unwritten.remove(&block);
-        self.searched.take_if(|searched| *searched == block);
+        self.searched.remove(&block);
     }
 
     /// Ends the attempt for `block`, and returns its entry.
@@ -118,15 +122,15 @@ impl Backfill {
         Some(entry)
     }
 
-    /// Returns up to `count_max` blocks that are due. The searched one is first, and then the highest:
+    /// Returns up to `count_max` blocks that are due. The searched ones are first, and then the highest:
     /// peers are most likely to hold those.
     pub fn list_due(&mut self, now: Timestamp, count_max: usize) -> Vec<BlockId> {
-        if self.searched.is_none()
+        while self.searched.len() < SEARCHES_MAX.min(1 + self.success_count)
             && now >= self.search_at
             && let Some((_, Reverse(block))) = self.search_queue.pop_first()
         {
             self.schedule_block(block, now);
-            self.searched = Some(block);
+            self.searched.insert(block);
         }
         while let Some(&(due_at, block)) = self.delayed.first()
             && due_at <= now
@@ -134,14 +138,14 @@ impl Backfill {
             self.delayed.pop_first();
             self.due.insert(block);
         }
-        let others = self.due.iter().rev().copied().filter(|block| Some(*block) != self.searched);
-        self.searched.into_iter().chain(others).take(count_max).collect()
+        let others = self.due.iter().rev().filter(|block| !self.searched.contains(block));
+        self.searched.iter().chain(others).take(count_max).copied().collect()
     }
 
-    /// Returns true if `block` is the one that is sought without a known holder. Otherwise it waits for
+    /// Returns true if `block` is being sought without a known holder. Otherwise it waits for
     /// that, and becomes due meanwhile only so that a new holder is noticed.
     pub fn try_search(&mut self, now: Timestamp, block: BlockId) -> bool {
-        let entry = self.entries.get(&block).filter(|_| self.searched != Some(block));
+        let entry = self.entries.get(&block).filter(|_| !self.searched.contains(&block));
         let Some(&Entry { delay_us, .. }) = entry else { return true };
         self.schedule_block(block, now + delay_us.max(DELAY_FACTOR * ATTEMPT_US));
         self.search_queue.insert((delay_us, Reverse(block)));
@@ -167,8 +171,8 @@ impl Backfill {
             return;
         }
         let delay_us = (entry.delay_us * DELAY_FACTOR).min(DELAY_US_MAX);
-        if self.searched == Some(block) {
-            self.search_at = now + self.search_pause_us;
+        if self.searched.contains(&block) {
+            (self.search_at, self.success_count) = (now + self.search_pause_us, 0);
             self.search_pause_us = (self.search_pause_us + SECOND_US).min(SEARCH_PAUSE_US_MAX);
         }
         self.schedule_block(block, now + delay_us)

@@ -39,9 +39,17 @@ impl CommitmentStore {
         self.chain.get_header_root(key).filter(|_| !self.tombstones.contains_key(key))
     }
 
-    /// Returns whether `commitment` has the root that its header requires, or `None` without one.
+    /// Returns true if the root of `key` is from a copy of the store, and the validator may have corrected
+    /// it since. Such a root rejects other commitments, and selects none.
+    fn may_be_outdated_root(&self, key: &CommitmentKey) -> bool {
+        self.has_lost_data && self.chain.is_root_restored(key)
+    }
+
+    /// Returns whether `commitment` has the root that its header requires, or `None` if no root decides.
     pub(super) fn match_header_root(&self, commitment: &Commitment) -> Option<bool> {
-        Some(self.get_required_root(&commitment.into())? == commitment.witness_root)
+        let key = commitment.into();
+        let is_match = self.get_required_root(&key)? == commitment.witness_root;
+        (!is_match || !self.may_be_outdated_root(&key)).then_some(is_match)
     }
 
     /// Returns the choice for `key`, or without an entry the commitment that its header has rejected.
@@ -54,7 +62,8 @@ impl CommitmentStore {
 
     /// Applies the root of the header to what is known of `key`. A repeated call has no effect.
     pub(super) fn apply_header_root(&mut self, now: Timestamp, key: CommitmentKey) {
-        let root = self.get_required_root(&key).filter(|_| self.chain.is_scheduled(&key));
+        let root = (self.get_required_root(&key))
+            .filter(|_| self.chain.is_scheduled(&key) && !self.may_be_outdated_root(&key));
         let Some(witness_root) = root else { return };
         let Some(entry) = self.table.get_entry(&key) else {
             // The validator may have corrected the root.

@@ -269,3 +269,21 @@ fn random_inputs_deliver_one_root_and_only_the_posted_one() {
     }
     assert!(delivery_count > 1000, "delivery_count is {delivery_count}");
 }
+
+#[test]
+fn root_in_a_copy_of_the_store_selects_no_side_until_it_is_posted_again() {
+    let (mut network, outdated, block) =
+        (Network::configure_line(2).start(), sign_conflict(1), sign_block(1));
+    post_root(&mut network, 1, &outdated);
+    network.crash_node(1);
+    network.publish_block(block);
+    network.hosts[1].disk.has_lost_data = true;
+    network.start_node(1);
+    network.inject_announcement(0, 1, outdated);
+    network.advance_time(3000);
+    network.add_header(1, &block);
+    assert_eq!(get_delivered(&network, 1, get_block(&block)), None);
+    post_root(&mut network, 1, &block);
+    network.advance_time(1000);
+    assert_delivers(&network, 1, &block);
+}

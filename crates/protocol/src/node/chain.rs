@@ -145,7 +145,15 @@ impl<S: ChunkScheme> Node<S> {
             }
         }
         if view.epoch == self.get_chain_view().epoch {
-            update.headers.iter().for_each(|header| self.add_header(now, *header));
+            for header in &update.headers {
+                // The peer may lag behind a failover that has kept the block's hash.
+                let block = BlockId { height: header.height, block_hash: header.block_hash };
+                if !self.store.has_header(block)
+                    || self.get_producer(block.height) == Some(header.producer)
+                {
+                    self.add_header(now, *header);
+                }
+            }
         }
         FrameClass::Useful
     }

@@ -299,3 +299,17 @@ fn restored_private_node_does_not_end_the_wait_of_its_restored_sentry_for_a_view
     network.advance_time(2000);
     assert_eq!(get_waiting_for(&network), None);
 }
+
+#[test]
+fn header_of_a_trusted_peer_that_lags_behind_a_failover_replaces_none_at_its_sentry() {
+    let mut network = start_with_limit(2, |network| {
+        network.hosts[SENTRIES[0]].config.trusted_peers.push(get_identity(PRIVATE));
+    });
+    let replaced = Block::new(PRODUCER, 1, KIB);
+    let block = replaced.sign_edited(3, |it| it.producer = get_producer_key(3).get_public_key());
+    network.schedule_producer([SENTRIES[0]], 2, 1..=100, 3);
+    network.submit_header(SENTRIES[0], &block);
+    network.submit_header(PRIVATE, &replaced);
+    network.advance_time(500);
+    assert_eq!(network.get_state(SENTRIES[0], &block), WitnessState::AwaitingCommitment);
+}
