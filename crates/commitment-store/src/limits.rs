@@ -37,8 +37,8 @@ pub const SIGNER_BURST_COMMITMENTS: u64 = 1024;
 pub const SIGNER_COMMITMENTS_PER_S: u64 = 16;
 /// One signer's commitments far above a fresh header. Further ones wait for their headers.
 pub const EARLY_COMMITMENTS_MAX: usize = 2048;
-/// One signer's proofs, and commitments from reconciliation, that are forwarded. At zero, peers
-/// learn of them by their own reconciliation.
+/// One signer's proofs, and commitments from reconciliation, that are forwarded. At zero, a proof
+/// waits, and peers learn of a commitment by their own reconciliation.
 pub const FORWARD_BURST_COMMITMENTS: u64 = 64;
 pub const FORWARD_COMMITMENTS_PER_S: u64 = 2;
 /// All signers' commitments far from the latest header that are forwarded although they are not live.

@@ -10,7 +10,7 @@ use witness_primitives::{PeerKey, SECOND_US, Timestamp, TokenBucket};
 
 use crate::chain::Chain;
 use crate::limits::*;
-use crate::{BlockId, CommitmentKey};
+use crate::{BlockId, CommitmentKey, Equivocation};
 
 /// A sibling beyond `BLOCKS_PER_HEIGHT_MAX` is admitted only this long after the previous one: half of
 /// the block interval.
@@ -46,6 +46,8 @@ pub(crate) struct Quota {
     next_sibling_at: Timestamp,
     shared_forward_budget:
         TokenBucket<SHARED_FORWARD_BURST_COMMITMENTS, SHARED_FORWARD_COMMITMENTS_PER_S>,
+    /// Each signer's proofs that wait for the forward budgets, with the peers that sent them.
+    deferred_proofs: BTreeMap<PublicKey, BTreeMap<CommitmentKey, Option<PeerKey>>>,
 }
 
 impl Quota {
@@ -121,6 +123,38 @@ impl Quota {
     /// Like `try_charge_forward`, without the exemption of heights near the latest header.
     pub fn try_charge_forward_budget(&mut self, now: Timestamp, producer: PublicKey) -> bool {
         self.signers.entry(producer).or_default().forward_budget.try_charge(now, 1)
+    }
+
+    pub fn defer_proof(&mut self, key: CommitmentKey, source: Option<PeerKey>) {
+        self.deferred_proofs.entry(key.producer).or_default().insert(key, source);
+    }
+
+    /// Returns the deferred proofs that both forward budgets now permit, with their sources. Those near
+    /// the latest header come first, and then the oldest, which finality prunes next.
+    pub fn take_deferred_proofs(
+        &mut self,
+        now: Timestamp,
+        chain: &Chain,
+        find_proof: impl Fn(&CommitmentKey) -> Option<Equivocation>,
+    ) -> Vec<(Option<PeerKey>, Equivocation)> {
+        let mut due_proofs = Vec::new();
+        self.deferred_proofs.retain(|producer, sources| {
+            let budget = &mut self.signers.entry(*producer).or_default().forward_budget;
+            while let Some((&oldest_key, _)) = sources.first_key_value() {
+                if find_proof(&oldest_key).is_none() {
+                    sources.pop_first();
+                } else if budget.try_charge(now, 1) && self.shared_forward_budget.try_charge(now, 2)
+                {
+                    let key = sources.keys().copied().find(|key| chain.is_near_header(key));
+                    let key = key.unwrap_or(oldest_key);
+                    due_proofs.extend(sources.remove(&key).zip(find_proof(&key)));
+                } else {
+                    break;
+                }
+            }
+            !sources.is_empty()
+        });
+        due_proofs
     }
 
     /// Returns true if an earlier choice for `key` may have expired, so that no other may be made.

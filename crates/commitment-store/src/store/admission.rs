@@ -301,7 +301,7 @@ impl CommitmentStore {
         self.add_choice(announcement, None, true, true);
     }
 
-    /// Records a verified proof, and spreads it within the signer's quota.
+    /// Records a verified proof, and spreads it at the rate of the signer's quota.
     pub(super) fn add_proof(
         &mut self,
         now: Timestamp,
@@ -317,6 +317,8 @@ impl CommitmentStore {
         }
         let build_record =
             if is_late { StoreRecord::LateEquivocation } else { StoreRecord::Equivocation };
+        // A crash can come between the two records, and only an unknown proof adds its evidence.
+        self.record_evidence(key.producer, Offense::Equivocation(proof));
         self.persist_record(build_record(proof));
         let should_forward = match is_first {
             true => self.quota.try_charge_forward(now, &self.chain, &key),
@@ -325,13 +327,26 @@ impl CommitmentStore {
         if should_forward
             && (self.is_quota_exempt(&key) || self.quota.try_charge_shared_forward(now, 2))
         {
-            let peers = self.client.list_peers().chain(self.observers.keys());
-            let peers = peers.filter(|peer| Some(*peer) != source);
-            let message = StoreMessage::Equivocation(Box::new(proof));
-            self.outputs.extend(peers.map(|peer| Output::Send(peer, message.clone())));
+            self.forward_proof(source, proof);
+        } else {
+            self.quota.defer_proof(key, source);
         }
-        self.record_evidence(key.producer, Offense::Equivocation(proof));
         self.apply_header_root(now, key);
         self.outputs.push_back(Output::BlockChanged(key.get_block()));
+    }
+
+    fn forward_proof(&mut self, source: Option<PeerKey>, proof: Equivocation) {
+        let peers = self.client.list_peers().chain(self.observers.keys());
+        let peers = peers.filter(|peer| Some(*peer) != source);
+        let message = StoreMessage::Equivocation(Box::new(proof));
+        self.outputs.extend(peers.map(|peer| Output::Send(peer, message.clone())));
+    }
+
+    /// Forwards the proofs that have waited for the quota. A peer that has a choice would never ask for them.
+    pub(super) fn forward_deferred_proofs(&mut self, now: Timestamp) {
+        let find_proof = |key: &_| Some(self.table.get_entry(key)?.conflict.as_ref()?.proof);
+        for (source, proof) in self.quota.take_deferred_proofs(now, &self.chain, find_proof) {
+            self.forward_proof(source, proof);
+        }
     }
 }

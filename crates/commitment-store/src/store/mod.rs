@@ -225,6 +225,7 @@ impl CommitmentStore {
         due.heights.into_iter().for_each(|heights| self.client.queue_repair(heights));
         self.outputs.extend(due.is_overdue.then_some(Output::CommitmentOverdue));
         self.outputs.extend(self.unscheduled.take_record(now).map(Output::Persist));
+        self.forward_deferred_proofs(now);
         self.advance_lookups(now);
         self.prune_recalled(now);
         self.client.remove_full_budgets(now);

@@ -302,3 +302,43 @@ fn sentry_with_a_stale_header_applies_the_quota_to_further_siblings() {
     // The first siblings of a height stay exempt.
     assert_eq!(network.inject_announcement(0, 1, sign_sibling(100, 0)), FrameClass::Useful);
 }
+
+#[test]
+fn spreads_every_proof_of_a_burst_at_the_rate_of_the_quota() {
+    let mut network = Network::configure_line(4).start();
+    let block_count = 3 * limits::FORWARD_BURST_COMMITMENTS;
+    (1..=block_count).for_each(|height| network.publish_block(sign_block(height)));
+    (0..4).for_each(|node| network.add_header(node, &sign_block(block_count)));
+    for height in 1..=block_count {
+        network.inject_announcement(0, 1, sign_conflict(height));
+    }
+    let count_proofs = |network: &Network, node| network.get_store(node).count_evidence() as u64;
+    network.advance_time(1000);
+    assert!(count_proofs(&network, 2) < block_count / 2);
+    network.advance_time(1000 * block_count / limits::FORWARD_COMMITMENTS_PER_S);
+    for node in 0..4 {
+        assert_eq!(count_proofs(&network, node), block_count, "node {node}");
+        assert_eq!(network.hosts[node].useless_frame_count, 0);
+    }
+}
+
+#[test]
+fn crash_after_any_record_of_a_proof_loses_no_evidence() {
+    for record_count in 0..=2 {
+        let mut network = Network::configure_line(3).start();
+        network.publish_block(sign_block(1));
+        network.hosts[1].outputs.clear();
+        let mut disk = network.hosts[1].disk.clone();
+        network.inject_announcement(0, 1, sign_conflict(1));
+        network.advance_time(100);
+        let records = network.hosts[1].outputs.iter().filter_map(|output| match output {
+            Output::Persist(record) => Some(record.clone()),
+            _ => None,
+        });
+        records.take(record_count).for_each(|record| disk.apply_record(record));
+        network.hosts[1].disk = disk;
+        network.restart_node(1);
+        network.advance_time(5000);
+        assert_eq!(network.get_store(1).count_evidence(), 1, "after {record_count} records");
+    }
+}
