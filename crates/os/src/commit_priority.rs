@@ -1,4 +1,4 @@
-//! Gives commits priority over cache writes, in the whole process.
+//! Gives commits priority over the cache writes of their [`ThreadGroup`]. Another group may have another disk.
 //!
 //! An fsync waits for the writes that are ahead of it in the device's queue, and a block waits for
 //! the fsync of its commitment. So the cache writer pauses during a commit and briefly after it,
@@ -6,22 +6,22 @@
 
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
+use crate::threads::ThreadGroup;
 
 const PAUSE_AFTER_COMMIT: Duration = Duration::from_millis(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-struct Commits {
+#[derive(Default)]
+pub(crate) struct Commits {
     running_count: usize,
     ended_at: Option<Instant>,
 }
 
-static COMMITS: Mutex<Commits> = Mutex::new(Commits { running_count: 0, ended_at: None });
-
 pub fn run_commit<T>(commit: impl FnOnce() -> T) -> T {
-    COMMITS.lock().running_count += 1;
+    let group = ThreadGroup::get_current();
+    group.commits.lock().running_count += 1;
     let result = commit();
-    let mut commits = COMMITS.lock();
+    let mut commits = group.commits.lock();
     commits.running_count -= 1;
     commits.ended_at = Some(Instant::now());
     result
@@ -29,8 +29,9 @@ pub fn run_commit<T>(commit: impl FnOnce() -> T) -> T {
 
 /// Sleeps while commits have the disk, but only while `can_wait`, so that they cannot starve a write.
 pub fn yield_to_commits(can_wait: impl Fn() -> bool) {
+    let group = ThreadGroup::get_current();
     let is_disk_reserved = || {
-        let Commits { running_count, ended_at } = *COMMITS.lock();
+        let Commits { running_count, ended_at } = *group.commits.lock();
         running_count > 0 || ended_at.is_some_and(|at| at.elapsed() < PAUSE_AFTER_COMMIT)
     };
     while is_disk_reserved() && can_wait() {

@@ -17,6 +17,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
+use crate::commit_priority::Commits;
+
 thread_local! {
     static CURRENT_GROUP: RefCell<Arc<ThreadGroup>> = RefCell::new(ThreadGroup::new(drop));
 }
@@ -28,6 +30,7 @@ pub struct ThreadGroup {
     stop_started: Condvar,
     /// Each receiver disconnects when its thread's function has ended.
     threads: Mutex<Vec<(JoinHandle<()>, mpsc::Receiver<()>)>>,
+    pub(crate) commits: Mutex<Commits>,
 }
 
 impl ThreadGroup {
@@ -39,6 +42,7 @@ impl ThreadGroup {
             is_stopping: Mutex::default(),
             stop_started: Condvar::new(),
             threads: Mutex::default(),
+            commits: Mutex::default(),
         })
     }
 

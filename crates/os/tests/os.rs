@@ -57,3 +57,20 @@ fn write_yields_to_a_running_commit_until_its_deadline() {
     yield_to_commits(|| Instant::now() < deadline);
     assert!(Instant::now() < deadline);
 }
+
+#[test]
+fn write_yields_only_to_the_commits_of_its_thread_group() {
+    let group = witness_os::threads::ThreadGroup::get_current();
+    let has_yielded = |is_same_group| {
+        let (group, has_yielded) = (group.clone(), std::cell::Cell::new(false));
+        let write = std::thread::spawn(move || {
+            if is_same_group {
+                group.enter();
+            }
+            yield_to_commits(|| !has_yielded.replace(true));
+            has_yielded.get()
+        });
+        write.join().unwrap()
+    };
+    assert_eq!(run_commit(|| [true, false].map(has_yielded)), [true, false]);
+}
