@@ -271,6 +271,30 @@ impl<S: ChunkScheme> Node<S> {
         }
     }
 
+    /// Reports the blocks that finality has passed since `previous_height`, in either direction. The
+    /// store omits those of which it has neither a header nor a commitment.
+    pub(super) fn report_states_after_finality(&mut self, previous_height: Option<u64>) {
+        let height = self.store.get_finalized_height();
+        let (low_height, high_height) = (height.min(previous_height), height.max(previous_height));
+        let first_height = low_height.map_or(0, |it| it.saturating_add(1));
+        let first_block =
+            BlockId { height: first_height, block_hash: witness_commitment::Hash([0; 32]) };
+        let blocks = self.reported_states.range(first_block..).map(|(block, _)| *block);
+        for block in Vec::from_iter(blocks.take_while(|block| Some(block.height) <= high_height)) {
+            self.report_state(block);
+        }
+    }
+
+    /// Leaves half of `reported_states` to the blocks that follow a rollback to `height`.
+    pub(super) fn limit_abandoned_states(&mut self, height: u64) {
+        while self.reported_states.len() > REPORTED_STATES_MAX / 2
+            && let Some(entry) =
+                self.reported_states.last_entry().filter(|it| it.key().height > height)
+        {
+            entry.remove();
+        }
+    }
+
     /// Emits `StateChanged` if the state of `block` differs from the last one reported.
     fn report_state(&mut self, block: BlockId) {
         let state = self.get_state(block);

@@ -67,6 +67,7 @@ impl<S: ChunkScheme> Node<S> {
         headers.iter().for_each(|header| self.handle_new_header(now, header.get_header()));
         posted_headers.iter().for_each(|header| self.record_archive_header(now, header));
         self.route_outputs(now);
+        self.report_states_after_finality(previous.finalized_height);
         Ok(overriding_turns)
     }
 
@@ -101,7 +102,7 @@ impl<S: ChunkScheme> Node<S> {
         let height = (self.store.get_finalized_height().max(self.store.get_header_height()))
             .unwrap_or(first_turn.map_or(0, |turn| turn.first_height.saturating_sub(1)));
         self.witness_height = None;
-        self.reported_states.retain(|block, _| block.height <= height);
+        self.limit_abandoned_states(height);
         self.peers.lower_height(now, height);
         self.route_peer_outputs(now);
         self.transfers.update_priorities(now, &self.store);

@@ -52,6 +52,9 @@ impl Api {
             if !may_raise_epoch {
                 node.get_chain_view().check_epoch(update.epoch)?;
             }
+            for header in &headers {
+                self.header_corrections.record_header(node, header);
+            }
             node.update_chain_with_headers(now, update, headers)
         })?;
         self.relay.waiters.wake_all();
@@ -149,7 +152,7 @@ impl Api {
                 let result = node.get_chain_view().check_epoch(epoch);
                 result.map(|()| {
                     for header in batch {
-                        has_correction |= node.is_header_correction(header);
+                        has_correction |= self.header_corrections.record_header(node, header);
                         node.add_header(now, *header);
                     }
                 })

@@ -12,6 +12,7 @@ mod error_cause;
 mod events;
 mod extract;
 mod half_close;
+mod header_corrections;
 mod import;
 mod monitoring;
 mod network_report;
@@ -54,6 +55,7 @@ use self::access::{Access, ConnectionTokens, ReaderLimits};
 use self::error::ApiError;
 use self::error_cause::Cause;
 use self::extract::{NoFields, Query};
+use self::header_corrections::HeaderCorrections;
 use self::pauses::Pauses;
 use self::read_priority::ReadPriority;
 use self::read_times::ReadTimes;
@@ -90,6 +92,7 @@ struct Api {
     sync_slots: Arc<Semaphore>,
     /// Held from the validation of a chain view until it has applied.
     view_lock: Arc<tokio::sync::Mutex<()>>,
+    header_corrections: HeaderCorrections,
     read_priority: ReadPriority,
     read_times: ReadTimes,
     pauses: Pauses,
@@ -151,6 +154,7 @@ pub(crate) fn start_api(config: &Config, relay: Arc<RelayState>) -> anyhow::Resu
         read_ahead_slots: Arc::new(Semaphore::new(stored_body::READ_AHEAD_BATCHES_MAX)),
         sync_slots: Arc::new(Semaphore::new(sync::SYNC_CALLS_MAX)),
         view_lock: Arc::default(),
+        header_corrections: HeaderCorrections::default(),
         read_priority: ReadPriority::default(),
         read_times: ReadTimes::default(),
         pauses: Pauses::default(),
@@ -288,9 +292,12 @@ impl Api {
 
     /// Waits until every record that the core has emitted so far is on disk.
     async fn sync_records(&self) -> Result<(), ApiError> {
+        let last_correction = self.header_corrections.get_last_sequence();
         let (request, result) = tokio::sync::oneshot::channel();
         self.relay.driver.send_command(crate::driver_handle::Command::SyncRecords(request)).await;
-        result.await.map_err(|_| ApiError::stopping())?.map_err(ApiError::storage_failed)
+        result.await.map_err(|_| ApiError::stopping())?.map_err(ApiError::storage_failed)?;
+        self.header_corrections.mark_durable(last_correction);
+        Ok(())
     }
 }
 

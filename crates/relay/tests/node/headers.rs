@@ -202,3 +202,65 @@ async fn view_applies_wholly_although_its_client_resets_the_connection() {
         .await;
     assert_eq!(get_status().await.header_height, Some(30_000));
 }
+
+#[tokio::test]
+async fn repeat_of_a_failed_correction_succeeds_only_when_it_is_durable() {
+    let mut network = Network::start_line(1).await;
+    let node = &mut network[0];
+    let blocks = [1, 2].map(|height| Block::generate(height, 100));
+    for block in &blocks {
+        node.publish_witness(block).await.unwrap();
+        node.assert_delivers(block).await;
+    }
+    node.client.put_finalized(0).await.unwrap();
+    node.set_disk_full(true);
+    let corrections =
+        blocks.each_ref().map(|it| PostedHeader::new(it.get_header(), Some(Hash([7; 32]))));
+    let error = node.client.post_headers_with_roots(&corrections[..1]).await.unwrap_err();
+    assert_eq!(error.status(), Some(507));
+    let mut view = serde_json::to_value(build_view(0, None)).unwrap();
+    view["headers"] = serde_json::to_value(&corrections[1..]).unwrap();
+    assert_eq!(node.send_request("PUT /v1/chain", view.to_string().as_bytes()).await.status, 507);
+    for correction in corrections {
+        let result = node.client.post_headers_with_roots(&[correction]).await;
+        assert_eq!(result.map_err(|error| error.status()), Err(Some(507)));
+    }
+    // Any other header needs no disk.
+    node.post_header(&Block::generate(3, 1)).await;
+
+    node.set_disk_full(false);
+    let post_corrections = async || node.client.post_headers_with_roots(&corrections).await.is_ok();
+    wait_until("the corrections are stored", post_corrections).await;
+    node.kill().await;
+    node.start_ready().await;
+    for block in &blocks {
+        assert_read_conflicts(node, block).await;
+    }
+}
+
+#[tokio::test]
+async fn last_event_of_a_block_without_a_commitment_follows_finality() {
+    use futures_util::StreamExt;
+    use witness_client::types::RelayEvent;
+
+    let mut network = Network::start_line(1).await;
+    let (node, block) = (&mut network[0], Block::generate(5, 1));
+    let mut events = node.client.open_events(None).await.unwrap();
+    let mut wait_for_state = async |expected| {
+        let find_event = async {
+            while !matches!(events.next().await.unwrap().unwrap().1,
+                RelayEvent::State(change) if change.state == expected)
+            {}
+        };
+        assert!(tokio::time::timeout(TIMEOUT, find_event).await.is_ok(), "no event has {expected}");
+    };
+    node.post_header(&block).await;
+    // The first rollback removes the header, and the second one finds no trace of the block.
+    node.roll_back(1).await;
+    wait_for_state(WitnessState::AwaitingCommitment).await;
+    node.roll_back(1).await;
+    node.client.put_finalized(5).await.unwrap();
+    wait_for_state(WitnessState::Pruned).await;
+    node.roll_back(1).await;
+    wait_for_state(WitnessState::AwaitingCommitment).await;
+}
