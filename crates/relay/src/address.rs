@@ -1,7 +1,8 @@
 //! Network addresses as the configuration spells them.
 
 use std::fmt;
-use std::net::SocketAddr;
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::str::FromStr;
 
 use anyhow::{Context, Error, Result, ensure};
@@ -11,7 +12,7 @@ use witness_protocol::is_valid_address;
 
 /// `HOST:PORT`, where `HOST` is a host name, an IPv4 address or an IPv6 address in brackets.
 ///
-/// A name is resolved at each use: pass [`Address::as_str`] to `bind`, `connect` or `lookup_host`.
+/// A name is resolved at each use: pass [`Address::as_str`] to `bind` or `connect`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String")]
 pub struct Address(String);
@@ -55,6 +56,17 @@ impl fmt::Display for Address {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(formatter)
     }
+}
+
+/// Resolves `name` on a thread of its own. `getaddrinfo` cannot be cancelled, and a stop waits for the
+/// runtime's blocking threads.
+pub(crate) async fn resolve_name(
+    name: impl ToSocketAddrs<Iter = std::vec::IntoIter<SocketAddr>> + Send + 'static,
+) -> io::Result<std::vec::IntoIter<SocketAddr>> {
+    let (sender, result) = tokio::sync::oneshot::channel();
+    let thread = std::thread::Builder::new().name("lookup".to_owned());
+    thread.spawn(move || _ = sender.send(name.to_socket_addrs()))?;
+    result.await.map_err(io::Error::other)?
 }
 
 /// `IDENTITY@HOST:PORT`: a peer to dial, and the key that it must present.

@@ -14,6 +14,7 @@ use witness_client::types::{
 use witness_protocol::BlockId;
 
 use crate::api::ApiHandle;
+use crate::panics::spawn_blocking;
 use crate::runtime::{Call, StopSignal, run_relay};
 use crate::{Config, EngineWrapper, Error};
 
@@ -85,7 +86,12 @@ impl Relay {
     /// Also serves the HTTP API on `api.listen_address` until the shutdown, which commands such as
     /// `witness-relay status` need. It creates a missing token file. After an error, the relay runs on.
     pub async fn serve_http_api(&self) -> Result<(), Error> {
-        self.call_api(async |api| api.serve_http_api().map_err(Error::from_failure)).await?
+        // It writes a file and resolves a host name, and the `api` thread must stay free for the stop.
+        let serve = async |api: ApiHandle| {
+            let result = spawn_blocking(move || api.serve_http_api()).await;
+            result.expect("starting the HTTP API panicked")
+        };
+        self.call_api(serve).await?.map_err(Error::from_failure)
     }
 
     /// `PUT /v1/chain`: merges `view`, or replaces the relay's view if `view.epoch` is higher. Call it

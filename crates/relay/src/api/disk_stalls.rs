@@ -11,6 +11,7 @@ use tokio::time::{sleep, timeout};
 use tracing::{error, info};
 
 use super::Api;
+use crate::panics::spawn_task;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// More than two blocks.
@@ -20,24 +21,31 @@ const WARNING: &str = "a write to data_directory does not finish, and commitment
                        wait for it: check the disk";
 
 impl Api {
-    pub(super) fn get_stall_warning(&self) -> Option<String> {
-        (self.stalled_write_count.load(Ordering::Relaxed) > 0).then(|| WARNING.to_owned())
+    pub(super) fn has_stalled_write(&self) -> bool {
+        self.stalled_write_count.load(Ordering::Relaxed) > 0
     }
 
-    /// Awaits `write`, and reports it while it is overdue. This future must not be cancelled.
-    pub(super) async fn watch_write<T>(&self, write: impl Future<Output = T>) -> T {
-        let was_stalled = AtomicBool::new(false);
-        let report_stall = |is_stalled| {
+    pub(super) fn get_stall_warning(&self) -> Option<String> {
+        self.has_stalled_write().then(|| WARNING.to_owned())
+    }
+
+    /// Runs `write` to its end, also if the caller is cancelled, and reports it while it is overdue.
+    pub(super) async fn watch_write<T: Send + 'static>(
+        self: &Arc<Self>,
+        write: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        let (api, was_stalled) = (self.clone(), AtomicBool::new(false));
+        let report_stall = move |is_stalled| {
             match (was_stalled.swap(is_stalled, Ordering::Relaxed), is_stalled) {
-                (false, true) => _ = self.stalled_write_count.fetch_add(1, Ordering::Relaxed),
-                (true, false) => _ = self.stalled_write_count.fetch_sub(1, Ordering::Relaxed),
+                (false, true) => _ = api.stalled_write_count.fetch_add(1, Ordering::Relaxed),
+                (true, false) => _ = api.stalled_write_count.fetch_sub(1, Ordering::Relaxed),
                 _ => {}
             }
             if is_stalled {
-                self.relay.metrics.record_storage_error();
+                api.relay.metrics.record_storage_error();
             }
         };
-        watch_commit(write, report_stall).await
+        spawn_task(watch_commit(write, report_stall)).await.expect("a write panicked")
     }
 }
 
@@ -45,7 +53,8 @@ impl Api {
 pub(super) async fn detect_stalls(api: Arc<Api>) {
     loop {
         sleep(PROBE_INTERVAL).await;
-        _ = api.watch_write(api.sync_records()).await;
+        let task_api = api.clone();
+        _ = api.watch_write(async move { task_api.sync_records().await }).await;
     }
 }
 

@@ -45,12 +45,13 @@ async fn find_next_refusal(api: &Api, status: &NodeStatus) -> Option<String> {
     find_record_refusal(api, producer, height, status.tip_height.is_some()).await
 }
 
-/// Returns true if a publish at `height` gets 507 before its signature.
+/// Returns true if a publish at `height` gets 507 before its signature, or waits for a stalled disk.
 fn is_storage_refusing(api: &Api, height: u64) -> bool {
     let block = BlockId { height, block_hash: Hash([0; 32]) };
     let result = api.relay.engine.query_node(|node| node.check_publish(block));
     matches!(result, Err(PublishError::StoreFull { .. }))
         || api.relay.records.get_error().is_some()
+        || api.has_stalled_write()
         || api.relay.body_queue.lacks_space_for_publish(height)
         || api.relay.body_queue.has_publish_write_error()
 }

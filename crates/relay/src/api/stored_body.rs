@@ -23,8 +23,8 @@ pub(super) const DISK_READS_MAX: usize = 2;
 /// Each read costs two wake-ups of a thread, which take as long as 4 chunks.
 const CHUNKS_PER_READ: u32 = 8;
 
-/// A request waits for the verification of a file until its `timeout_ms` ends, and at least this long.
-const VERIFICATION_WAIT_MIN: Duration = Duration::from_secs(20);
+/// A request waits for each read from disk until its `timeout_ms` ends, and at least this long.
+const DISK_WAIT_MIN: Duration = Duration::from_secs(20);
 
 /// The batches that are read before a client needs them: for all responses, and for one.
 pub(super) const READ_AHEAD_BATCHES_MAX: usize = 16;
@@ -110,13 +110,7 @@ pub(super) async fn is_stored_body_intact(
         let chunks = read_stored_chunks(cache, commitment, 0..commitment.get_chunk_count())?;
         chunks.take_while(|_| weak_request.strong_count() > 0).try_for_each(|chunk| chunk.map(drop))
     };
-    let verification = read_from_disk(api, access, commitment, deadline, verify);
-    let result = timeout_at(deadline.max(Instant::now() + VERIFICATION_WAIT_MIN), verification);
-    let result = result.await.map_err(|_| {
-        let message = "the disk is too slow or too busy to verify the stored witness in time";
-        ApiError::new(Cause::TooManyReads, message)
-    })?;
-    Ok(result?.is_some())
+    Ok(read_from_disk(api, access, commitment, deadline, verify).await?.is_some())
 }
 
 /// Runs `read` on a blocking thread. After `None` the caller asks the core again. A lack of file
@@ -129,17 +123,26 @@ async fn read_from_disk<T: Send + 'static>(
     read: impl FnOnce(&BodyCache) -> io::Result<T> + Send + 'static,
 ) -> Result<Option<T>, ApiError> {
     let relay = api.relay.clone();
-    let reader_slot = match access {
-        Access::Full => None,
-        Access::ReadOnly => Some(api.reader_limits.disk_read_slot.clone().acquire_owned().await),
-    };
-    let slot = api.disk_read_slots.clone().acquire_owned().await;
-    let result = run_blocking(move || {
-        // A blocking call outlives a request whose client has gone, so it holds the slot itself.
-        let _slots = (slot, reader_slot);
-        read(&relay.body_queue.cache)
+    let result = timeout_at(deadline.max(Instant::now() + DISK_WAIT_MIN), async {
+        let reader_slot = match access {
+            Access::Full => None,
+            Access::ReadOnly => {
+                Some(api.reader_limits.disk_read_slot.clone().acquire_owned().await)
+            }
+        };
+        let slot = api.disk_read_slots.clone().acquire_owned().await;
+        run_blocking(move || {
+            // A blocking call outlives a request whose client has gone, so it holds the slot itself.
+            let _slots = (slot, reader_slot);
+            read(&relay.body_queue.cache)
+        })
+        .await
     });
-    let error = match result.await {
+    let result = result.await.map_err(|_| {
+        let message = "the disk is too slow or too busy to verify the stored witness in time";
+        ApiError::new(Cause::TooManyReads, message)
+    })?;
+    let error = match result {
         Ok(value) => return Ok(Some(value)),
         Err(error) => error,
     };

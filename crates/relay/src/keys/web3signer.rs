@@ -3,18 +3,22 @@
 //! `POST /api/v1/eth1/sign/PUBLIC_KEY` signs the Keccak-256 hash of `data`, without a prefix, and returns
 //! `r`, a low `s` and `v` (27 or 28). It signs anything, so the signing record stays with this process.
 
+use std::io;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
+use futures_util::future::BoxFuture;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::header::{ACCEPT, CONTENT_TYPE};
 use hyper::{Method, Request, StatusCode, Uri};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::connect::dns::Name;
 use hyper_util::rt::TokioExecutor;
 use parking_lot::Mutex;
 use rustls::pki_types::pem::PemObject;
@@ -22,11 +26,13 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{ClientConfig, RootCertStore};
 use serde::Deserialize;
 use sha3::{Digest, Keccak256};
+use tower::util::ServiceFn;
 use tracing::{info, warn};
 use witness_commitment::{
     Announcement, ChainId, Commitment, PublicKey, Signature, VerifiedAnnouncement,
 };
 
+use crate::address::resolve_name;
 use crate::files::{get_parent_directory, parse_toml, read_text};
 
 /// The table by which a key file is recognized.
@@ -37,6 +43,9 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// About 30,000 public keys.
 const RESPONSE_BYTES_MAX: usize = 4 << 20;
+
+type ResolveHost = fn(Name) -> BoxFuture<'static, io::Result<std::vec::IntoIter<SocketAddr>>>;
+type HttpClient = Client<HttpsConnector<HttpConnector<ServiceFn<ResolveHost>>>, Full<Bytes>>;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -59,7 +68,7 @@ pub struct Web3Signer {
     pub(super) address: PublicKey,
     /// Without a trailing slash.
     url: String,
-    client: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    client: HttpClient,
     /// The public key in hexadecimal, once the server has listed it.
     identifier: Mutex<Option<String>>,
     last_error: Mutex<Option<String>>,
@@ -173,10 +182,7 @@ impl Web3Signer {
 }
 
 impl Settings {
-    fn build_client(
-        &self,
-        directory: &Path,
-    ) -> Result<Client<HttpsConnector<HttpConnector>, Full<Bytes>>> {
+    fn build_client(&self, directory: &Path) -> Result<HttpClient> {
         let uri = self.url.parse::<Uri>().ok().filter(|_| !self.url.contains(['@', '?', '#']));
         match uri.as_ref().and_then(Uri::scheme_str) {
             Some("https") => ensure!(self.ca_file.is_some(), "an https url needs ca_file"),
@@ -210,7 +216,9 @@ impl Settings {
                 })
                 .context("client_certificate_file")?,
         };
-        let mut tcp_connector = HttpConnector::new();
+        // The connector sets the port.
+        let resolve_host: ResolveHost = |name| Box::pin(resolve_name((name.to_string(), 0)));
+        let mut tcp_connector = HttpConnector::new_with_resolver(tower::service_fn(resolve_host));
         tcp_connector.set_nodelay(true);
         tcp_connector.enforce_http(false);
         let connector = HttpsConnectorBuilder::new().with_tls_config(tls_config).https_or_http();

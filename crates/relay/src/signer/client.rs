@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::{Either, select, select_ok};
 use parking_lot::Mutex;
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
@@ -22,6 +22,7 @@ use witness_protocol::{BlockId, CommitmentKey};
 use witness_transport::{HandshakeError, HintKey, tls};
 
 use super::protocol::{Call, Reply, Request, build_tls, read_message, write_message};
+use crate::address::resolve_name;
 use crate::config::RemoteSignerConfig;
 use crate::panics::spawn_task;
 use crate::storage::SignError;
@@ -275,7 +276,7 @@ impl SignerClient {
         let (host, addresses) = (self.config.address.address.clone(), self.addresses.clone());
         // A task of its own: a lookup that outlasts this dial still serves the next one.
         let lookup = spawn_task(async move {
-            let resolved = lookup_host(host.as_str()).await;
+            let resolved = resolve_name(host.to_string()).await;
             resolved.map(|resolved| *addresses.lock() = resolved.collect())
         });
         let dial_new = async {

@@ -216,9 +216,38 @@ async fn reports_a_publish_whose_write_hangs() {
     };
     let ((status, ..), _reader) = tokio::join!(try_publish(node, &block), async {
         wait_until("the status has the warning", &has_warning).await;
+        assert_eq!(node.client.check_readiness().await.unwrap_err().status(), Some(503));
+        assert!(!node.client.get_status().await.unwrap().ready);
         File::options().read(true).write(true).open(&fifo_path).unwrap()
     });
     assert_eq!(status, 507);
+    wait_until("the warning has ended", async || !has_warning().await).await;
+}
+
+#[tokio::test]
+async fn stall_warning_ends_although_the_client_of_the_write_has_gone() {
+    let mut network = Network::start_line(2).await;
+    let block = Block::generate(1, 100);
+    network[0].publish_witness(&block).await.unwrap();
+    network[1].assert_delivers(&block).await;
+    let path = network[1].wait_for_body_file(&block).await;
+    let node = &mut network[1];
+    // An import reads the stored copy first, which blocks until this FIFO has a writer.
+    fs::remove_file(&path).unwrap();
+    mkfifoat(CWD, &path, Mode::RWXU).unwrap();
+    let has_warning = async || {
+        let warnings = node.client.get_status().await.unwrap().warnings;
+        warnings.iter().any(|warning| warning.contains("does not finish"))
+    };
+    let request_line = format!("PUT /v1/history/{}/{}", block.height, block.hash);
+    let mut stream = node.send_head(&request_line, "Content-Length: 100\r\n").await;
+    tokio::io::AsyncWriteExt::write_all(&mut stream, &block.witness).await.unwrap();
+    wait_until("the status has the warning", &has_warning).await;
+    drop(stream);
+    // The relay cancels the handler 30 s after the client's FIN.
+    tokio::time::sleep(std::time::Duration::from_secs(32)).await;
+    assert!(has_warning().await, "the write still hangs");
+    let _writer = File::options().read(true).write(true).open(&path).unwrap();
     wait_until("the warning has ended", async || !has_warning().await).await;
 }
 

@@ -17,6 +17,7 @@ use witness_relay::config::read_roster_file;
 use witness_relay::types::{ChainView, PostedHeader, Verdict};
 use witness_relay::{Config, Error, Relay, Witness};
 
+use crate::signer::TestSigner;
 use crate::support::*;
 
 #[path = "../../examples/embedded.rs"]
@@ -518,4 +519,74 @@ async fn drop_returns_while_a_thread_blocks_which_keeps_the_locks_until_it_ends(
         Relay::start(load_config(&network[0])).await.is_ok()
     })
     .await;
+}
+
+/// Makes each `open` of `path` block, as on a hung disk, until [`unblock_fifo`].
+fn create_fifo(path: &std::path::Path) {
+    _ = fs::remove_file(path);
+    rustix::fs::mkfifoat(rustix::fs::CWD, path, rustix::fs::Mode::RWXU).unwrap();
+}
+
+fn unblock_fifo(path: &std::path::Path) {
+    let _file = fs::File::options().read(true).write(true).open(path).unwrap();
+    _ = fs::remove_file(path);
+}
+
+#[tokio::test]
+async fn read_from_a_hung_disk_ends_at_its_timeout() {
+    let (network, block) = (Network::create(1), Block::generate(1, 100_000));
+    publish_block(&start_relay(&network[0]).await, &block).await.unwrap();
+    let relay = start_relay(&network[0]).await;
+    relay.post_headers(0, vec![block.get_header().into()]).await.unwrap();
+    let path = network[0].wait_for_body_file(&block).await;
+    create_fifo(&path);
+    let read = relay.read_witness(block.height, block.hash, Duration::from_secs(10));
+    let result = tokio::time::timeout(TIMEOUT, read).await;
+    unblock_fifo(&path);
+    assert_eq!(result.expect("the read hangs").unwrap_err().get_code(), Some("too_many_reads"));
+}
+
+#[tokio::test]
+async fn token_file_on_a_hung_disk_blocks_no_other_call_and_no_shutdown() {
+    let network = Network::create(1);
+    let relay = start_relay(&network[0]).await;
+    let path = network[0].directory.join(&network[0].config.api.token_file);
+    create_fifo(&path);
+    let calls = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        (relay.get_status().await.map(drop), relay.shutdown().await)
+    };
+    let results = async { tokio::join!(relay.serve_http_api(), calls) };
+    let results = tokio::time::timeout(TIMEOUT, results).await;
+    unblock_fifo(&path);
+    assert_eq!(results, Ok((Err(Error::Stopped), (Ok(()), Err(Error::StopTimeout)))));
+}
+
+#[tokio::test]
+async fn shutdown_does_not_wait_for_the_lookup_of_a_signer() {
+    if !enter_own_process("embedding::shutdown_does_not_wait_for_the_lookup_of_a_signer").await {
+        return;
+    }
+    let mut network = Network::create(1);
+    TestSigner::create(&mut network, 1);
+    let node = &mut network[0];
+    node.config.signer.as_mut().unwrap().address.address = "localhost:1".parse().unwrap();
+    let key_text = format!("[web3signer]\nurl = 'http://localhost:1'\naddress = '{:040}'\n", 1);
+    witness_relay::files::create_file(&node.directory.join("remote.key"), &key_text, 0o600)
+        .unwrap();
+    node.config.producer_key_files.push("remote.key".into());
+    // glibc's first lookup reads this file, and every other one waits for that.
+    let path = node.directory.join("host.conf");
+    create_fifo(&path);
+    // SAFETY: this process runs no other test, and the relay has not started.
+    unsafe { std::env::set_var("RESOLV_HOST_CONF", &path) };
+    let relay = start_relay(node).await;
+    let mut writer = None;
+    wait_until("a lookup has begun", async || {
+        let flags = rustix::fs::OFlags::WRONLY | rustix::fs::OFlags::NONBLOCK;
+        writer = rustix::fs::open(&path, flags, rustix::fs::Mode::empty()).ok();
+        writer.is_some()
+    })
+    .await;
+    assert_eq!(relay.shutdown().await, Ok(()));
 }
