@@ -98,7 +98,7 @@ async fn receive_upload(
     let deadline = WaitQuery { timeout_ms: query.timeout_ms }.compute_deadline();
     api.wait_for_catch_up(block, deadline, get_waiting_for).await?;
     // Until then, the peers may have a roster or a limit that this node lacks.
-    let len_max = api.relay.engine.query_node(|node| node.get_max_witness_len(block.height));
+    let len_max = api.relay.engine.query_node(|node| node.get_import_len_max(block));
     if let Some(witness_len) = body.size_hint().exact() {
         check_witness_len(witness_len, len_max)?;
     }
@@ -130,6 +130,12 @@ async fn publish_upload(
         producer: target.producer,
     };
     check_target(&target, &commitment)?;
+    let is_repeat = target.existing.is_some() || target.tombstone_digest.is_some();
+    // Only a witness that is signed already may exceed a limit that a roster has lowered since.
+    if !is_repeat {
+        let len_max = api.relay.engine.query_node(|node| node.get_max_witness_len(block.height));
+        check_witness_len(commitment.witness_len, len_max)?;
+    }
     check_record_coverage(&api, target.producer, block).await?;
 
     let relay = api.relay.clone();
@@ -138,7 +144,6 @@ async fn publish_upload(
     let reservation = api.watch_write(reservation).await.map_err(ApiError::storage_failed)?;
 
     let finalized_height = api.relay.engine.query_node(|node| node.get_status().finalized_height);
-    let is_repeat = target.existing.is_some() || target.tombstone_digest.is_some();
     let sign = || signer.clone().sign_commitment(commitment, finalized_height, is_repeat);
     let mut result = sign().await;
     if let Err(SignError::Storage { path_without_space: Some(path), .. }) = &result {

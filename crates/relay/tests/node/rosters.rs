@@ -336,3 +336,20 @@ async fn publish_during_catch_up_is_checked_against_the_limit_of_the_sentry() {
     network[1].start_ready().await;
     assert_eq!(http::read_response(&mut stream).await.status, 413);
 }
+
+#[tokio::test]
+async fn repeated_publish_restores_a_witness_above_a_lowered_limit() {
+    let mut network = Network::create_managed(1, &["eu"]);
+    network.start_all().await;
+    let [block, next_block] = [1, 2].map(|height| Block::generate(height, 2 << 20));
+    network[0].publish_witness(&block).await.unwrap();
+    let roster = Roster { max_witness_mib: Some(1), ..build_roster(&network, 2, &[0]) };
+    let node = &mut network[0];
+    node.client.put_roster(&roster).await.unwrap();
+    node.stop().await;
+    std::fs::remove_dir_all(node.get_data_directory().join("bodies")).unwrap();
+    node.start_ready().await;
+    node.publish_witness(&block).await.unwrap();
+    node.assert_delivers(&block).await;
+    assert_eq!(node.publish_witness(&next_block).await.unwrap_err().status(), Some(413));
+}
