@@ -64,15 +64,18 @@ impl SharedBuffers {
             let message = format!("api.shared_buffers_mib ({}) is in use", self.capacity_mib);
             ApiError::new(Cause::NoBufferSpace, message)
         })?;
+        let describe_error = |error: io::Error| {
+            ApiError::new(Cause::NoBufferSpace, format!("cannot create a shared buffer: {error}"))
+        };
         let mut socket = UnixStream::connect(request.format_address()).await.map_err(|error| {
+            if witness_body_store::is_transient_error(&error) {
+                return describe_error(error);
+            }
             ApiError::invalid_request(format!(
                 "cannot connect to the socket of socket_id: {error}: the client must share the \
                  relay's network namespace"
             ))
         })?;
-        let describe_error = |error: io::Error| {
-            ApiError::new(Cause::NoBufferSpace, format!("cannot create a shared buffer: {error}"))
-        };
         let (mapping, descriptor) =
             create_sealed_memory(u64::from(self.capacity_mib) * MIB).map_err(describe_error)?;
         let ticket = Hash(rand::random());

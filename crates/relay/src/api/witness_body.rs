@@ -178,7 +178,8 @@ impl WitnessReader {
         let chunks = match api.relay.engine.query_node(query) {
             Err(state) => {
                 let demand = || api.demand_witness(access, block);
-                if self.is_streamed {
+                // A reader starts no download, so it may wait for all of its `timeout_ms`.
+                if self.is_streamed || access == Access::ReadOnly {
                     self.slot.mark_idle(IdleCause::Download);
                 }
                 // The last chunk changes the state, which ends this wait at once.

@@ -44,3 +44,36 @@ async fn serves_the_newest_block_after_more_stalled_clients_than_slots() {
     }
     network[0].assert_delivers(&block).await;
 }
+
+#[tokio::test]
+async fn read_only_responses_of_an_evicted_witness_yield_their_slots() {
+    let mut network = Network::create_line(2);
+    let config = &mut network[1].config;
+    (config.storage.memory_cache_mib, config.storage.disk_cache_mib) = (32, Some(0));
+    config.api.read_token_file = Some("read.token".into());
+    std::fs::write(network[1].directory.join("read.token"), "read-only-token").unwrap();
+    network.start_all().await;
+    let (node, blocks) = (&network[1], [1, 2, 3].map(|height| Block::generate(height, 24 << 20)));
+    let start_read = async |block: &Block, timeout_ms: u64| {
+        let request_line = format!("GET {}?timeout_ms={timeout_ms}", block.get_witness_path());
+        let headers = "Authorization: Bearer read-only-token\r\n";
+        let mut stream = node.send_head_without_token(&request_line, headers).await;
+        let head = read_head(&mut stream).await;
+        assert!(head.starts_with("http/1.1 200"), "{head}");
+        stream
+    };
+    let mut streams = Vec::new();
+    for block in &blocks {
+        network[0].publish_witness(block).await.unwrap();
+        node.assert_delivers(block).await;
+        while streams.len() < 8 {
+            streams.push(start_read(block, 300_000).await);
+        }
+    }
+    // These responses no longer wait for their clients, but for bytes that never come.
+    for mut stream in streams {
+        tokio::spawn(async move { tokio::io::copy(&mut stream, &mut tokio::io::sink()).await });
+    }
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    start_read(&blocks[2], 0).await;
+}

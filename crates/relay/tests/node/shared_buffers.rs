@@ -131,3 +131,24 @@ async fn witness_outlives_the_relay_and_the_next_process_reads_it_from_disk() {
     read_witness(&client, &block, true).await;
     assert!(bytes == block.witness);
 }
+
+#[tokio::test]
+async fn lack_of_file_descriptors_is_retryable() {
+    use rustix::process::{Resource, Rlimit, prlimit};
+    use tokio::io::AsyncWriteExt;
+
+    let (network, _) = start_relay(16).await;
+    let request = BufferRequest { socket_id: Hash(rand::random()) };
+    let _listener = UnixListener::bind(request.format_address()).unwrap();
+    let body = serde_json::to_vec(&request).unwrap();
+    let headers = format!("Content-Length: {}\r\nExpect: 100-continue\r\n", body.len());
+    let mut stream = network[0].send_head("POST /v1/buffers", &headers).await;
+    assert!(read_head(&mut stream).await.starts_with("http/1.1 100"));
+    let limit = Rlimit { current: Some(3), maximum: Some(3) };
+    prlimit(Some(network[0].get_pid()), Resource::Nofile, limit).unwrap();
+    stream.write_all(&body).await.unwrap();
+    assert_eq!(
+        crate::support::http::read_response(&mut stream).await.json["code"],
+        "no_buffer_space"
+    );
+}
