@@ -14,7 +14,7 @@ from contextlib import suppress
 from functools import partial
 
 from relay import TIMEOUT_S, build_header
-from witness_relay import Client, RelayError, Session
+from witness_relay import Client, RelayError, Session, call, worker
 
 CASE, API_ADDRESS, TOKEN, PRODUCER = sys.argv[1:]
 TURN = {"first_height": 1, "last_height": 1_000_000, "producer": PRODUCER, "version": 1}
@@ -126,6 +126,16 @@ def collect_abandoned_ranges() -> None:
         gc.enable()
         read_witness()
         gc.collect()
+
+
+def call_in_a_worker() -> None:
+    """A collection can run the program's finalizers in any thread, also while that has the lock."""
+    call.STATE_WAIT_S_MIN, state_wait_s = 0.1, call.STATE_WAIT_S_MIN
+    with worker.STATE_LOCK, suppress(RelayError):
+        session.put_finalized(1, 0.1)
+    call.STATE_WAIT_S_MIN = state_wait_s
+    session.synchronize()
+    assert client.call("GET", "/v1/chain")["finalized_height"] == 1
 
 
 def release_buffers() -> None:

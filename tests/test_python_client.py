@@ -72,6 +72,7 @@ def test_invalid_address_is_refused(client: ModuleType, address: str) -> None:
         "raise_in_signal_handler",
         "call_in_signal_handler",
         "collect_abandoned_ranges",
+        "call_in_a_worker",
         "release_buffers",
     ],
 )

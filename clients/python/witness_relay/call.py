@@ -17,6 +17,8 @@ RETRY_INTERVAL_S = 0.05
 TIMEOUT_MARGIN_S = 0.5
 # The longest wait in one request: less than the 60 s after which common proxies give up.
 REQUEST_WAIT_S_MAX = 30.0
+# A change of the state waits only for others, unless a collection has run the caller's code in a worker.
+STATE_WAIT_S_MIN = 10.0
 
 
 class Call:
@@ -29,9 +31,15 @@ class Call:
 
     def update_state(self, update: Callable[[], Result]) -> Result:
         """Run `update` completely or not at all, whatever interrupts this thread."""
-        self.delivery.check_open()
-        reply = self.delivery.state_worker.submit_job(update)
-        return wait_for_reply(reply, self.delivery.check_open)
+
+        def check_wait() -> None:
+            self.delivery.check_open()
+            if time.monotonic() > deadline:
+                raise RelayError("the session's state is locked, as during a finalizer", True)
+
+        deadline = max(self._deadline, time.monotonic() + STATE_WAIT_S_MIN)
+        check_wait()
+        return wait_for_reply(self.delivery.state_worker.submit_job(update), check_wait)
 
     def submit_update(self, update: Callable[[], Result]) -> Result:
         """Like `update_state`. The call then belongs to the epoch that `update` has left."""
