@@ -291,6 +291,12 @@ impl Index {
         entries.find(|entry| Some(entry.id.height) <= self.finalized_height)
     }
 
+    /// Returns the height of the entry that is evicted next, if that is final.
+    pub fn find_oldest_final_height(&self) -> Option<u64> {
+        let height = self.evictable.first()?.1.height;
+        (Some(height) <= self.finalized_height).then_some(height)
+    }
+
     pub fn count_evictable(&self) -> usize {
         self.evictable.len()
     }

@@ -309,7 +309,10 @@ impl BodyQueue {
             {
                 self.update_backlog(&jobs);
                 drop(jobs);
-                if !self.write_body(&write.commitment, &write.chunks) {
+                self.update_finality();
+                if !self.cache.would_evict_later_body(&write.commitment)
+                    && !self.write_body(&write.commitment, &write.chunks)
+                {
                     let id = write.commitment.compute_id();
                     self.jobs.lock().repairs.schedule_retry(id, Duration::ZERO);
                 }

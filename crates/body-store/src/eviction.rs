@@ -1,6 +1,7 @@
 //! Removes the oldest bodies that are not pinned: for the configured cap, for the headroom of the file
 //! system, and after a write that has found no space.
 
+use std::cell::Cell;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
@@ -8,10 +9,10 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use tracing::warn;
-use witness_commitment::CommitmentId;
+use witness_commitment::{Commitment, CommitmentId};
 use witness_os::files::is_out_of_space;
 
-use crate::body_index::{Entry, Index};
+use crate::body_index::{Entry, Index, get_disk_len};
 use crate::deletion::Permit;
 use crate::disk_space::{compute_headroom_bytes, has_gained_space, sync_file_system};
 use crate::{BodyCache, BodyQueue, DeletionReason, Role};
@@ -99,6 +100,23 @@ impl BodyCache {
         }
     }
 
+    /// Returns true if the cache is full, and would evict a later final height for `commitment`. A read of
+    /// old blocks must not replace newer ones.
+    pub(crate) fn would_evict_later_body(&self, commitment: &Commitment) -> bool {
+        let (len, cap_bytes) =
+            (get_disk_len(commitment.witness_len), self.get_eviction_threshold());
+        let index = self.index.lock();
+        let is_later_next = index.get_role() != Role::Archive
+            && index.get_entry(commitment.compute_id()).is_none()
+            && index.find_oldest_final_height() > Some(commitment.height);
+        let exceeds_cap = index.get_total_bytes() + len > cap_bytes
+            || index.count_evictable() >= self.body_count_limit;
+        drop(index);
+        let lacks_space =
+            || self.measure_space().is_some_and(|it| it.available_bytes < len + it.headroom_bytes);
+        is_later_next && (exceeds_cap || lacks_space())
+    }
+
     /// Evicts for `disk_cache_mib` and `body_count_limit`. An own body is admitted beyond both, and so is
     /// any while the role is unknown.
     pub(crate) fn evict_for_cap(
@@ -111,14 +129,16 @@ impl BodyCache {
             let replaced_bytes = index.get_entry(id).map_or(0, |entry| entry.get_disk_len());
             index.get_total_bytes() - replaced_bytes + new_entry.get_disk_len() > cap_bytes
         };
+        // A concurrent write may take the room after the eviction. The next one then evicts for both.
+        let has_room = Cell::new(false);
         self.evict_while(Some(id), DeletionReason::OverCap, handle_eviction, |index, evicted| {
-            exceeds_cap(index)
+            has_room.set(!exceeds_cap(index));
+            !has_room.get()
                 || (index.count_evictable() >= self.body_count_limit
                     && evicted.len() < COUNT_EVICTIONS_MAX)
         });
-        let index = self.index.lock();
-        match index.get_role() {
-            _ if new_entry.is_own || !exceeds_cap(&index) => Ok(()),
+        match self.index.lock().get_role() {
+            _ if new_entry.is_own || has_room.get() => Ok(()),
             Role::Unknown => Ok(()),
             Role::Cache => Err(io::Error::other(CacheError::PinnedBodies)),
             Role::Archive => Err(io::Error::other(CacheError::FullArchive)),

@@ -468,3 +468,35 @@ fn appends_the_announcement_to_a_file_of_an_earlier_release() {
     wait_until(|| read_announcements() == [*body.announcement]);
     store.assert_serves(&body);
 }
+
+#[test]
+fn read_of_an_old_block_evicts_no_later_one() {
+    let root = tempfile::tempdir().unwrap();
+    let store = Store::open(root.path());
+    store.core.lock().finalized_height = Some(20);
+    [11, 12, 1, 13].into_iter().for_each(|it| store.receive_body(&Body::build(it, OTHER_KEY)));
+    store.assert_reports([
+        Report::Stored(11),
+        Report::Stored(12),
+        Report::Lost(11),
+        Report::Stored(13),
+    ]);
+}
+
+#[test]
+fn concurrent_writes_into_a_full_cache_all_find_room() {
+    let root = tempfile::tempdir().unwrap();
+    let limits = CacheLimits { disk_cache_mib: Some(16), ..LIMITS };
+    let store = Store::open_as(root.path(), Role::Cache, limits);
+    let queue = &*store.queue;
+    thread::scope(|scope| {
+        for thread_index in 0..8 {
+            scope.spawn(move || {
+                for body in (0..30).map(|index| Body::build(index * 8 + thread_index, OTHER_KEY)) {
+                    let commitment = &body.announcement.commitment;
+                    queue.store_body(commitment, &body.chunks, None, BodySource::Peers).unwrap();
+                }
+            });
+        }
+    });
+}

@@ -60,7 +60,7 @@ impl Rosters {
 
     /// Returns the limit on the `witness_len` of others' blocks. A report never lowers it: a roster
     /// without an `effective_height` also covers the heights of witnesses that preceded it.
-    fn get_max_received_len(&self, height: u64) -> u64 {
+    pub fn get_max_received_len(&self, height: u64) -> u64 {
         let replaced_limit = (self.stored.replaced_limit)
             .filter(|it| it.last_height.is_none_or(|last_height| height <= last_height))
             .map_or(0, |it| it.witness_len_max);

@@ -37,8 +37,7 @@ pub(super) async fn import_witness(
     let BlockId { height, block_hash } = block;
     api.wait_until_ready(block, wait.compute_deadline()).await?;
     let (producer, len_max, expired_height, chain_id) = api.relay.engine.query_node(|node| {
-        let (producer, chain_id) =
-            (node.get_schedule().get_producer(height), node.get_config().chain_id.clone());
+        let (producer, chain_id) = (node.get_producer(height), node.get_config().chain_id.clone());
         (producer, node.get_import_len_max(block), node.find_expired_import_height(), chain_id)
     });
     let producer = producer

@@ -7,7 +7,10 @@ use witness_body_store::{BodyCache, DeletionReason};
 use witness_commitment::{ChainId, CommitmentId, PublicKey};
 use witness_protocol::{CommitmentKey, Record, StoreRecord, StoredState};
 
-use super::SigningRecords;
+use super::{RecordQueue, RecordStore, SigningRecords};
+
+/// The commitments of one commit, which takes about 3 KiB of memory for each.
+const RESTORED_BATCH_LEN: usize = 8192;
 
 /// Adds to `stored` the commitment of each own body above finality that has none. It comes from
 /// the end of the body's file, or else from `signing_records`. Returns the records to persist.
@@ -57,26 +60,35 @@ pub(crate) fn restore_own_commitments(
     records
 }
 
-/// Adds to `stored` the commitment at the end of each file that has none, and returns the records to
-/// persist. A file is written only for an accepted commitment, so of two that conflict, a pin has chosen
+/// Adds to `stored` the commitment at the end of each file that has none, and writes those to
+/// `record_store`. A file is written only for an accepted commitment, so of two that conflict, a pin has chosen
 /// the newer one. The core verifies the signatures.
-pub(super) fn restore_file_commitments(stored: &mut StoredState, cache: &BodyCache) -> Vec<Record> {
+pub(super) fn restore_file_commitments(
+    stored: &mut StoredState,
+    cache: &BodyCache,
+    record_store: &mut RecordStore,
+) {
     let commitments = stored.store.commitments.values();
     let known_ids = BTreeSet::from_iter(commitments.map(|it| it.commitment.compute_id()));
-    let mut records = Vec::new();
+    let mut restored = Vec::new();
     for announcement in cache.read_announcements(|id| !known_ids.contains(id)) {
         let key = CommitmentKey::from(&announcement.commitment);
         if !stored.store.commitments.contains_key(&key)
             && !stored.store.equivocations.contains_key(&key)
         {
             stored.apply_record(Record::Store(StoreRecord::Commitment(announcement)));
-            records.push(Record::Store(StoreRecord::Commitment(announcement)));
+            restored.push(announcement);
         }
     }
-    if !records.is_empty() {
-        warn!(witness_count = records.len(), "restored commitments from the stored witnesses");
+    if !restored.is_empty() {
+        warn!(witness_count = restored.len(), "restored commitments from the stored witnesses");
     }
-    records
+    // A failure is harmless, because the next start restores the same ones.
+    _ = restored.chunks(RESTORED_BATCH_LEN).try_for_each(|batch| {
+        let queue = RecordQueue::default();
+        batch.iter().for_each(|it| queue.queue_record(Record::Store(StoreRecord::Commitment(*it))));
+        record_store.write_records(&queue.take_batch(true).records)
+    });
 }
 
 /// Gives `cache` the source of each published body that has no file, so that its repair keeps it.

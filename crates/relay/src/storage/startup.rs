@@ -76,9 +76,7 @@ impl Storage {
         {
             records.queue_record(record);
         }
-        for record in restore_file_commitments(&mut stored, &body_cache) {
-            records.queue_record(record);
-        }
+        restore_file_commitments(&mut stored, &body_cache, &mut record_store);
         migrate_reset_files(&config.data_directory, &mut record_store, &mut stored)
             .with_context(|| format!("cannot convert {}", config.data_directory.display()))?;
         for (id, was_final) in std::mem::take(&mut stored.earlier_ids) {

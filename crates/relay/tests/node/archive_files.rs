@@ -264,6 +264,20 @@ async fn import_that_the_configuration_would_remove_is_refused() {
 }
 
 #[tokio::test]
+async fn import_may_have_the_size_of_a_replaced_limit() {
+    let mut network = Network::create_managed(1, &["eu"]);
+    let node = &mut network[0];
+    node.start_ready().await;
+    node.client.put_finalized(5).await.unwrap();
+    node.stop().await;
+    let path = node.directory.join("roster.toml");
+    let roster = fs::read_to_string(&path).unwrap();
+    fs::write(path, roster.replace("version = 1", "version = 2\nmax_witness_mib = 1")).unwrap();
+    node.start_ready().await;
+    import_block(node, &Block::generate(1, 2 << 20)).await.unwrap();
+}
+
+#[tokio::test]
 async fn imports_that_wait_for_commitments_delay_no_publish() {
     let network = Network::start_line(1).await;
     let (node, witness) = (&network[0], Bytes::from(vec![0; 64 << 20]));
@@ -373,6 +387,7 @@ async fn measure_start_of_a_large_archive() {
     let witness_count = std::env::var("WITNESS_COUNT").map_or(130_000, |it| it.parse().unwrap());
     let node = &mut Network::create(1).nodes.remove(0);
     node.config.producer_key_files.clear();
+    node.config.storage.memory_cache_mib = 1;
     write_archive(&node.get_data_directory(), witness_count);
     for has_store in [true, true, true, false] {
         let store_path = node.get_data_directory().join("state.redb");
@@ -381,13 +396,20 @@ async fn measure_start_of_a_large_archive() {
             fs::remove_file(store_path).unwrap();
         }
         let started_at = Instant::now();
-        node.start().await;
+        node.spawn_process();
+        while node.client.check_health().await.is_err() {
+            assert!(started_at.elapsed() < 10 * TIMEOUT, "the relay does not start");
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
         let duration = started_at.elapsed();
+        let stat = fs::read_to_string(format!("/proc/{}/stat", node.get_pid())).unwrap();
+        let cpu_ticks: u64 =
+            stat.split(' ').skip(13).take(2).map(|it| it.parse::<u64>().unwrap()).sum();
         assert_eq!(node.client.get_status().await.unwrap().history.oldest_height, Some(1));
-        tokio::time::sleep(Duration::from_secs(15)).await;
+        tokio::time::sleep(Duration::from_secs(5)).await;
         let [peak_mib, steady_mib] = ["VmHWM", "VmRSS"].map(|it| node.read_memory_kib(it) >> 10);
         println!(
-            "has_store {has_store} ({store_mib} MiB): {duration:.1?}, peak {peak_mib} MiB, then {steady_mib} MiB"
+            "has_store {has_store} ({store_mib} MiB): {duration:.1?}, {cpu_ticks}0 ms of CPU, peak {peak_mib} MiB, then {steady_mib} MiB"
         );
         node.kill().await;
     }

@@ -126,7 +126,10 @@ impl<S: ChunkScheme> Node<S> {
 
     /// Returns the limit on an import's length. A known commitment may date from a higher limit.
     pub fn get_import_len_max(&self, block: BlockId) -> u64 {
-        self.get_max_witness_len(block.height).max(self.store.find_witness_len(block).unwrap_or(0))
+        self.peers
+            .get_rosters()
+            .get_max_received_len(block.height)
+            .max(self.store.find_witness_len(block).unwrap_or(0))
     }
 
     /// Returns the accepted commitment that imported bytes for `block` must match, or the state that keeps
