@@ -60,6 +60,9 @@ pub struct StoredRosters {
     /// The highest version that was active before a rollback.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     rolled_back_version: Option<u64>,
+    /// What a node without headers takes as the finalized height, for admission only.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    estimated_final_height: Option<u64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     replaced_limit: Option<ReplacedLimit>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -99,8 +102,10 @@ impl StoredRosters {
     /// Takes `height` as the chain's last after a rollback. Returns true if the known one was higher.
     pub fn lower_height(&mut self, height: u64) -> bool {
         let next_height = height.saturating_add(1);
+        let is_estimate_lowered = self.estimated_final_height > Some(height);
+        self.estimated_final_height = self.estimated_final_height.min(Some(height));
         if next_height >= self.next_height {
-            return false;
+            return is_estimate_lowered;
         }
         let active_version = self.get_roster_at(self.next_height).map(|roster| roster.version);
         self.rolled_back_version = self.rolled_back_version.max(active_version);
@@ -296,7 +301,8 @@ impl Rosters {
     /// Lists the rosters from the one that applies at the finalized height. An earlier one stays
     /// stored, because a rollback makes it apply again.
     fn list_admitting(&self) -> &[Arc<Roster>] {
-        let index = self.finalized_height.and_then(|height| self.stored.find_effective(height));
+        let height = self.finalized_height.max(self.stored.estimated_final_height);
+        let index = height.and_then(|height| self.stored.find_effective(height));
         &self.stored.rosters[index.unwrap_or(0)..]
     }
 
@@ -312,8 +318,9 @@ impl Rosters {
         self.stored.lower_height(height)
     }
 
-    /// Returns true if another roster took effect. The lowest height of a whole period counts, so
-    /// that a signer of future heights cannot move it while the current producer publishes.
+    /// Returns true if another roster took effect, or one stopped admitting its nodes. The lowest
+    /// height of a whole period counts, so that a signer of future heights cannot move it while the
+    /// current producer publishes.
     pub(crate) fn record_witness_height(&mut self, now: Timestamp, height: u64) -> bool {
         if self.height_reported_at.is_some_and(|at| now < at + REPORTED_HEIGHT_LIFETIME_US) {
             return false;
@@ -323,12 +330,18 @@ impl Rosters {
         if now < *started_at + HEIGHT_WINDOW_US {
             return false;
         }
-        let next_height = lowest.saturating_add(1);
+        let (lowest, next_height) = (*lowest, lowest.saturating_add(1));
         self.height_window = Some((now, height));
         // An estimate starts only the next roster, so that a wrong one cannot start later ones.
         let mut heights = self.stored.rosters.iter().map(|roster| roster.effective_height);
         let pending_height = heights.find(|height| *height > self.stored.next_height);
-        pending_height.is_some_and(|it| it <= next_height && self.stored.advance_height(it))
+        let has_advanced =
+            pending_height.is_some_and(|it| it <= next_height && self.stored.advance_height(it));
+        // No validator reports a finality to this node, so a removal would otherwise never be final.
+        let (previous_count, final_height) =
+            (self.list_admitting().len(), Some(lowest.min(self.stored.next_height)));
+        self.stored.estimated_final_height = self.stored.estimated_final_height.max(final_height);
+        has_advanced || self.list_admitting().len() != previous_count
     }
 
     /// Returns the roster that applies to the next block.

@@ -128,6 +128,28 @@ fn node_without_headers_follows_the_current_producer_only() {
 }
 
 #[test]
+fn node_without_headers_refuses_a_removed_node_until_a_rollback() {
+    for (effective_height, finalized_height) in [(100, None), (100, Some(5)), (0, None)] {
+        let mut host = Host::start(build_config(5));
+        host.peers.set_finalized_height(finalized_height);
+        host.apply_roster(build_roster(2, effective_height, 0..4)).unwrap();
+        for height in 80..115 {
+            host.run_for(2 * SECOND_US);
+            host.peers.record_witness_height(host.now, height);
+            assert!(
+                height > effective_height || host.peers.get_rosters().is_admitted(&get_identity(4))
+            );
+        }
+        assert!(!host.is_admitted(4), "effective_height is {effective_height}");
+        let stored = host.peers.get_rosters().get_stored().clone();
+        let mut restarted = Peers::new(host.now, build_config(5), stored);
+        assert!(!restarted.get_rosters().is_admitted(&get_identity(4)));
+        restarted.lower_height(host.now, 99);
+        assert_eq!(restarted.get_rosters().is_admitted(&get_identity(4)), effective_height > 0);
+    }
+}
+
+#[test]
 fn witness_heights_do_not_move_a_node_with_headers() {
     let mut host = Host::start(build_config(4));
     host.apply_roster(build_roster(2, 100, 0..4)).unwrap();
