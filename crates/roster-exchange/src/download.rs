@@ -1,20 +1,21 @@
 //! The download of one roster from one peer, a page at a time.
 
-use witness_commitment::DocumentSignature;
+use witness_commitment::{DocumentSignature, PublicKey};
 use witness_peers::Roster;
 use witness_primitives::{PeerKey, SECOND_US, Timestamp};
-use witness_wire::{RosterDigest, RosterPage, RosterRequest};
+use witness_wire::{RosterDigest, RosterOffer, RosterPage, RosterRequest};
 
 use crate::RosterOffense;
 use crate::authorities::build_offer;
 use crate::upload::PAGE_LEN;
 
-/// After this wait for a page, the download starts again at another peer.
+/// After this wait for a page, the download starts again, preferably at another peer.
 const PAGE_TIMEOUT_US: u64 = 3 * SECOND_US;
 
 #[derive(Debug)]
 pub(crate) struct Download {
     peer: PeerKey,
+    identity: PublicKey,
     /// Signed by the authorities, so its length bounds `content`.
     digest: RosterDigest,
     signatures: Vec<DocumentSignature>,
@@ -26,14 +27,23 @@ impl Download {
     pub fn new(
         now: Timestamp,
         peer: PeerKey,
+        identity: PublicKey,
         digest: RosterDigest,
         signatures: Vec<DocumentSignature>,
     ) -> Self {
-        Self { peer, digest, signatures, content: Vec::new(), requested_at: now }
+        Self { peer, identity, digest, signatures, content: Vec::new(), requested_at: now }
     }
 
     pub fn get_peer(&self) -> PeerKey {
         self.peer
+    }
+
+    pub fn get_identity(&self) -> PublicKey {
+        self.identity
+    }
+
+    pub fn is_among_offers(&self, offers: &[RosterOffer]) -> bool {
+        offers.iter().any(|offer| offer.digest == self.digest)
     }
 
     pub fn get_received_len(&self) -> u64 {
@@ -66,12 +76,12 @@ impl Download {
     }
 
     /// Returns `None` if the content is authentic, but not a roster that this release can read.
-    pub fn decode_roster(self) -> Result<Option<Roster>, RosterOffense> {
+    pub fn decode_roster(&self) -> Result<Option<Roster>, RosterOffense> {
         if blake3::hash(&self.content) != self.digest.content_hash.0 {
             return Err(RosterOffense::ContentMismatch(self.digest.version));
         }
         let roster = serde_json::from_slice::<Roster>(&self.content).ok();
-        let roster = roster.map(|roster| Roster { signatures: self.signatures, ..roster });
+        let roster = roster.map(|roster| Roster { signatures: self.signatures.clone(), ..roster });
         Ok(roster.filter(|roster| build_offer(roster).digest == self.digest))
     }
 }

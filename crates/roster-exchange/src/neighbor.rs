@@ -1,7 +1,7 @@
 //! What one peer has reported, and what was sent to it.
 
 use witness_peers::{Roster, Rosters, WitnessLimitMap};
-use witness_primitives::{Timestamp, TokenBucket};
+use witness_primitives::TokenBucket;
 use witness_wire::{RosterOffer, WitnessLimit};
 
 use crate::authorities::build_digest;
@@ -16,8 +16,6 @@ pub(crate) struct Neighbor {
     /// This node's rosters have changed since its last status.
     pub needs_status: bool,
     pub sent_statuses: TokenBucket<STATUS_BURST_BYTES, STATUS_BYTES_PER_S>,
-    /// When a download from this peer may start again.
-    pub retry_at: Timestamp,
     /// The last revision of the address book that the peer has. `None` until its first status.
     pub address_revision: Option<u64>,
     pub sent_addresses: TokenBucket<ADDRESS_BURST_ITEMS, ADDRESS_ITEMS_PER_S>,

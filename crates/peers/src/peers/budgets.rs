@@ -16,11 +16,21 @@ impl Peers {
 
     /// Charges bytes that became no frame, such as one that a close cut short, as useless.
     pub fn charge_discarded(&mut self, now: Timestamp, identity: &PublicKey, len: u64) {
+        self.charge_identity(now, identity, len, FrameClass::Useless);
+    }
+
+    /// Like [`Self::charge_frame`], for bytes whose connection may have ended.
+    pub fn charge_identity(
+        &mut self,
+        now: Timestamp,
+        identity: &PublicKey,
+        len: u64,
+        class: FrameClass,
+    ) {
         if let Some(peer) = self.find_identity(identity) {
-            self.charge_frame(now, peer, len, FrameClass::Useless);
+            self.charge_frame(now, peer, len, class);
         } else if let Some(key) = self.accounts.find_key(identity) {
-            self.accounts
-                .charge_account(now, key, |it| it.charge_frame(now, len, FrameClass::Useless));
+            self.accounts.charge_account(now, key, |it| it.charge_frame(now, len, class));
         }
     }
 

@@ -63,6 +63,12 @@ pub struct RosterExchange {
     neighbors: PeerMap<Neighbor>,
     addresses: AddressBook,
     download: Option<Download>,
+    /// The downloads that have ended without a roster since the last `handle_timeout`.
+    failed_downloads: Vec<Download>,
+    /// When each identity with a recent failed download may be asked again.
+    retry_times: BTreeMap<PublicKey, Timestamp>,
+    /// The rosters that got `TooManyPending`. They are fetched again after the next roster change.
+    deferred_versions: BTreeSet<u64>,
     uploads: Uploads,
     /// The authentic rosters that were downloaded. One that did not apply is not fetched again.
     downloaded_versions: BTreeSet<u64>,
@@ -90,6 +96,9 @@ impl RosterExchange {
             config,
             neighbors: PeerMap::new(),
             download: None,
+            failed_downloads: Vec::new(),
+            retry_times: BTreeMap::new(),
+            deferred_versions: BTreeSet::new(),
             uploads: Uploads::default(),
             downloaded_versions: BTreeSet::new(),
             last_reports: BTreeMap::new(),
@@ -118,7 +127,7 @@ impl RosterExchange {
     pub fn remove_peer(&mut self, peer: PeerKey) {
         self.neighbors.remove(peer);
         self.uploads.remove_peer(peer);
-        self.download.take_if(|download| download.get_peer() == peer);
+        self.failed_downloads.extend(self.download.take_if(|it| it.get_peer() == peer));
         self.messages.retain(|(receiver, _)| *receiver != peer);
     }
 
@@ -127,6 +136,7 @@ impl RosterExchange {
         self.addresses.apply_rosters(peers);
         self.announce_own_address(peers);
         self.uploads.reset_page_counts();
+        self.deferred_versions.clear();
         for peer in self.neighbors.keys().collect::<Vec<_>>() {
             self.neighbors[peer].needs_status = true;
             self.send_limits(peers, peer);
@@ -176,6 +186,11 @@ impl RosterExchange {
                 let offers = offers.iter().rev().take(OFFERS_MAX).rev();
                 let offers = offers.filter(|it| it.signatures.len() <= ROSTER_SIGNATURES_MAX);
                 neighbor.offers = offers.cloned().collect();
+                // The peer does not answer a request for a roster that it has dropped.
+                let is_withdrawn = |it: &mut Download| {
+                    it.get_peer() == peer && !it.is_among_offers(&neighbor.offers)
+                };
+                self.failed_downloads.extend(self.download.take_if(is_withdrawn));
                 let is_equal = address_digest == self.addresses.compute_digest();
                 neighbor.address_revision =
                     Some(if is_equal { self.addresses.get_last_revision() } else { 0 });
@@ -218,10 +233,8 @@ impl RosterExchange {
     }
 
     pub fn handle_timeout(&mut self, now: Timestamp, peers: &mut Peers) {
-        if let Some(download) = self.download.take_if(|download| download.is_expired(now)) {
-            let (peer, len) = (download.get_peer(), download.get_received_len());
-            peers.charge_frame(now, peer, len, FrameClass::Wasted);
-        }
+        self.failed_downloads.extend(self.download.take_if(|it| it.is_expired(now)));
+        self.charge_failed_downloads(now, peers);
         if !self.config.authorities.is_empty() {
             self.start_download(now, peers);
             self.merge_signatures(peers);

@@ -11,47 +11,75 @@ use witness_wire::{RosterMessage, RosterOffer, RosterPage};
 use super::{RosterExchange, RosterOffense};
 use crate::download::Download;
 
-/// A peer that failed to supply a roster is asked again after this time.
-const RETRY_DELAY_US: u64 = 30 * SECOND_US;
+/// A peer that failed to supply a roster is asked again after this time, if no other peer offers one.
+const RETRY_DELAY_US: u64 = SECOND_US;
+/// How long other peers then have priority, and how long a peer is not asked after a false page.
+const FAILURE_LIFETIME_US: u64 = 30 * SECOND_US;
 /// A node that no roster lists dials another roster node after this time.
 const BOOTSTRAP_INTERVAL_US: u64 = 2 * SECOND_US;
 
 impl RosterExchange {
-    /// Verifies one offer of a random peer, and requests its first page. The oldest missing roster
+    /// Charges the pages that yielded no roster, also if their connection has ended.
+    pub(super) fn charge_failed_downloads(&mut self, now: Timestamp, peers: &mut Peers) {
+        self.retry_times.retain(|_, retry_at| now < *retry_at + FAILURE_LIFETIME_US);
+        for download in self.failed_downloads.drain(..) {
+            let (identity, len) = (download.get_identity(), download.get_received_len());
+            peers.charge_identity(now, &identity, len, FrameClass::Wasted);
+            let retry_at = self.retry_times.entry(identity).or_default();
+            *retry_at = (*retry_at).max(now + RETRY_DELAY_US);
+        }
+    }
+
+    /// A lower rank is asked first: members, then observers, then peers by their latest failure.
+    fn get_source_rank(&self, peers: &Peers, peer: PeerKey) -> (Option<Timestamp>, bool) {
+        let retry_at = self.retry_times.get(&peers.get_identity(peer)).copied();
+        (retry_at, peers.get_role(peer) == PeerRole::Observer)
+    }
+
+    /// Verifies one offer of a random peer of the lowest rank, and requests its first page. The oldest missing roster
     /// comes first, so that a node that was offline ends up with the same rosters as its peers.
     /// An observer, which a new roster may list, is asked only while no other peer has an offer, and
     /// only for a version above that of the members: a lower one may list it and have expired.
     pub(super) fn start_download(&mut self, now: Timestamp, peers: &Peers) {
-        if self.is_downloading_from_member(peers) {
-            return;
-        }
+        let current_rank =
+            self.download.as_ref().map(|it| self.get_source_rank(peers, it.get_peer()));
+        let may_start = |peer: PeerKey| match self.get_source_rank(peers, peer) {
+            rank @ (None, _) => current_rank.is_none_or(|current| rank < current),
+            (Some(retry_at), _) => {
+                current_rank.is_none()
+                    && now >= retry_at
+                    && !peers.is_wasted_budget_exhausted(now, peer)
+            }
+        };
         let rosters = peers.get_rosters();
         let is_missing = |offer: &&RosterOffer| {
             let version = offer.digest.version;
             !offer.signatures.is_empty()
                 && rosters.lacks_version(version)
                 && !self.downloaded_versions.contains(&version)
+                && !self.deferred_versions.contains(&version)
         };
         let may_supply = |peer, offer: &RosterOffer| {
             peers.get_role(peer) != PeerRole::Observer
                 || (rosters.get_latest().is_some_and(|it| it.version < offer.digest.version)
                     && self.is_latest_roster_confirmed(peers))
         };
-        let (observers, members): (Vec<_>, Vec<_>) = (self.neighbors.iter())
-            .filter(|(_, it)| now >= it.retry_at)
+        let mut candidates: Vec<_> = (self.neighbors.iter())
             .filter_map(|(peer, it)| {
                 Some((peer, it.offers.iter().filter(is_missing).find(|it| may_supply(peer, it))?))
             })
-            .partition(|(peer, _)| peers.get_role(*peer) == PeerRole::Observer);
-        let candidates =
-            if members.is_empty() && self.download.is_none() { observers } else { members };
+            .filter(|(peer, _)| may_start(*peer))
+            .collect();
+        let rank_min = candidates.iter().map(|(peer, _)| self.get_source_rank(peers, *peer)).min();
+        candidates.retain(|(peer, _)| Some(self.get_source_rank(peers, *peer)) == rank_min);
         let Some(&(peer, offer)) = candidates.choose(&mut self.random) else { return };
         let (digest, result) =
             (offer.digest, self.config.authorities.verify_offer(&self.chain_id, offer, &[]));
         match result {
             Ok(signatures) => {
-                self.neighbors[peer].retry_at = now + RETRY_DELAY_US;
-                self.request_page(Download::new(now, peer, digest, signatures));
+                self.failed_downloads.extend(self.download.take());
+                let identity = peers.get_identity(peer);
+                self.request_page(Download::new(now, peer, identity, digest, signatures));
             }
             // The peer may have other authorities, so this is no offense.
             Err(_) => {
@@ -79,16 +107,26 @@ impl RosterExchange {
         let Some(mut download) = self.download.take_if(is_requested) else {
             return Ok(FrameClass::Useless);
         };
-        if download.append_page(now, page)? {
-            let roster = download.decode_roster()?;
-            // If the roster does not apply, `compare_rosters` keeps reporting the peers as newer.
-            let result = roster.map(|roster| peers.update_roster(Arc::new(roster)));
-            if result != Some(Err(RosterError::TooManyPending)) {
-                self.downloaded_versions.insert(page.request.version);
-                self.neighbors[peer].retry_at = now;
+        let result = (download.append_page(now, page))
+            .and_then(|is_complete| is_complete.then(|| download.decode_roster()).transpose());
+        match result {
+            Ok(None) => self.request_page(download),
+            Ok(Some(roster)) => {
+                // If the roster does not apply, `compare_rosters` keeps reporting the peers as newer.
+                let result = roster.map(|roster| peers.update_roster(Arc::new(roster)));
+                if result == Some(Err(RosterError::TooManyPending)) {
+                    self.deferred_versions.insert(page.request.version);
+                    peers.charge_frame(now, peer, download.get_received_len(), FrameClass::Wasted);
+                } else {
+                    self.downloaded_versions.insert(page.request.version);
+                    self.retry_times.remove(&download.get_identity());
+                }
             }
-        } else {
-            self.request_page(download);
+            Err(offense) => {
+                self.retry_times.insert(download.get_identity(), now + FAILURE_LIFETIME_US);
+                self.failed_downloads.push(download);
+                return Err(offense);
+            }
         }
         Ok(FrameClass::Useful)
     }

@@ -1,6 +1,7 @@
 //! Networks of `Peers` and `RosterExchange` in virtual time. Every message passes the wire codec.
 
 mod addresses;
+mod failed_downloads;
 mod previous_roster;
 mod signatures;
 
