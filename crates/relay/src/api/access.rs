@@ -13,6 +13,7 @@ use axum::http::{HeaderMap, Method};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use futures_util::StreamExt;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep_until};
@@ -41,9 +42,12 @@ const READ_ONLY_ROUTES: [&str; 13] = [
 const READER_CONNECTIONS_MAX: usize = 64;
 /// The JSON responses that readers have not taken yet. One that is larger needs all of it.
 const READER_JSON_BYTES_MAX: usize = 32 << 20;
-/// Readers' handlers pause for this multiple of the time for which they have held the API's thread.
+/// Readers' handlers and event streams pause for this multiple of the time for which they have held the
+/// API's thread.
 const READER_PAUSE_FACTOR: u32 = 9;
 const HANDLER_DURATION_MAX: Duration = Duration::from_millis(200);
+/// The events that a stream encodes in one turn. Each turn waits for the timer's resolution.
+const EVENTS_PER_TURN_MAX: usize = 32;
 /// Readers get 512 MiB/s of witnesses in batches of 256 KiB, which is a fraction of the thread's rate.
 const READER_BATCH_INTERVAL: Duration = Duration::from_micros(488);
 /// Covers the timer's resolution of 1 ms.
@@ -100,9 +104,7 @@ impl ConnectionTokens {
 pub(super) struct ReaderLimits {
     connections: Arc<Semaphore>,
     json_bytes: Arc<Semaphore>,
-    /// The lock is fair, and its holder runs the next handler.
-    queue: tokio::sync::Mutex<()>,
-    resume_at: Mutex<Instant>,
+    throttle: Arc<Throttle>,
     next_batch_at: Mutex<Instant>,
     /// Taken before a disk read slot, so that readers never hold both.
     pub(super) disk_read_slot: Arc<Semaphore>,
@@ -113,8 +115,10 @@ impl Default for ReaderLimits {
         Self {
             connections: Arc::new(Semaphore::new(READER_CONNECTIONS_MAX)),
             json_bytes: Arc::new(Semaphore::new(READER_JSON_BYTES_MAX)),
-            queue: Default::default(),
-            resume_at: Mutex::new(Instant::now()),
+            throttle: Arc::new(Throttle {
+                queue: Default::default(),
+                resume_at: Mutex::new(Instant::now()),
+            }),
             next_batch_at: Mutex::new(Instant::now()),
             disk_read_slot: Arc::new(Semaphore::new(1)),
         }
@@ -156,9 +160,13 @@ impl ReaderLimits {
             let error = ApiError::new(Cause::Forbidden, message);
             return ([(CONNECTION, "close")], error).into_response();
         }
-        let response = self.run_throttled(next.run(request)).await;
-        if response.headers().get(CONTENT_TYPE).is_none_or(|it| it != "application/json") {
-            return response;
+        let response = self.throttle.run_throttled(next.run(request)).await;
+        match response.headers().get(CONTENT_TYPE).map(|it| it.as_bytes()) {
+            Some(b"application/json") => {}
+            Some(b"text/event-stream") => {
+                return response.map(|body| self.throttle.clone().throttle_body(body));
+            }
+            _ => return response,
         }
         let (head, body) = response.into_parts();
         let bytes = to_bytes(body, usize::MAX).await.expect("a JSON body is in memory");
@@ -183,6 +191,28 @@ impl ReaderLimits {
             sleep_until(send_at).await;
         }
     }
+}
+
+/// Limits the readers' share of the API's thread.
+struct Throttle {
+    /// The lock is fair, and its holder has the next turn.
+    queue: tokio::sync::Mutex<()>,
+    resume_at: Mutex<Instant>,
+}
+
+impl Throttle {
+    /// For a body that is computed while it is sent.
+    fn throttle_body(self: Arc<Self>, body: Body) -> Body {
+        let batches = body.into_data_stream().ready_chunks(EVENTS_PER_TURN_MAX);
+        Body::from_stream(futures_util::stream::unfold(
+            (self, batches),
+            async |(throttle, mut batches)| {
+                let batch = throttle.run_throttled(batches.next()).await?;
+                let bytes = batch.into_iter().collect::<Result<Vec<_>, _>>().map(|it| it.concat());
+                Some((bytes, (throttle, batches)))
+            },
+        ))
+    }
 
     async fn run_throttled<T>(&self, handler: impl Future<Output = T>) -> T {
         {
@@ -200,5 +230,49 @@ impl ReaderLimits {
             poll
         })
         .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use axum::response::sse::{Event, Sse};
+    use hyper::service::Service;
+    use hyper_util::service::TowerToHyperService;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn event_stream_counts_toward_the_share_of_the_thread() {
+        const ENCODING_DURATION: Duration = Duration::from_micros(200);
+        const EVENT_COUNT: u32 = 320;
+        let busy_duration = Arc::new(Mutex::new(Duration::ZERO));
+        let total = busy_duration.clone();
+        let encode_event = move |index: u32| {
+            let started_at = Instant::now();
+            std::thread::sleep(ENCODING_DURATION);
+            *total.lock() += started_at.elapsed();
+            Ok::<_, Infallible>(Event::default().data(index.to_string()))
+        };
+        let get_events =
+            async || Sse::new(futures_util::stream::iter(0..EVENT_COUNT).map(encode_event));
+        let limits = Arc::new(ReaderLimits::default());
+        let router = axum::Router::new().route("/v1/events", axum::routing::get(get_events)).layer(
+            axum::middleware::from_fn(move |request, next| {
+                let limits = limits.clone();
+                async move { limits.serve_request(request, next).await }
+            }),
+        );
+        let (started_at, request) =
+            (Instant::now(), Request::get("/v1/events").body(Body::empty()));
+        let response = TowerToHyperService::new(router).call(request.unwrap()).await.unwrap();
+        let content = to_bytes(response.into_body(), usize::MAX).await.unwrap();
+
+        let expected: String = (0..EVENT_COUNT).map(|index| format!("data: {index}\n\n")).collect();
+        assert_eq!(content, expected);
+        let paused_duration = started_at.elapsed() - *busy_duration.lock();
+        let expected_duration = ENCODING_DURATION * EVENT_COUNT * READER_PAUSE_FACTOR;
+        assert!(paused_duration >= expected_duration * 3 / 4, "paused for {paused_duration:?}");
     }
 }
