@@ -12,8 +12,10 @@ const LISTED_LABELS_MAX: usize = 5;
 pub fn is_selected(selector: &str, PeerLabel { identity, name }: &PeerLabel) -> bool {
     let prefix = selector.trim().to_ascii_lowercase();
     match prefix.parse::<PublicKey>() {
-        Ok(expected) => *identity == expected,
-        Err(_) => {
+        Ok(expected) if *identity == expected => true,
+        // 40 digits parse as a secp256k1 address, but are also the start of an identity.
+        Ok(expected) if expected.get_address().is_none() => false,
+        _ => {
             name.as_deref() == Some(selector)
                 || (prefix.len() >= PREFIX_LEN_MIN && identity.to_string().starts_with(&prefix))
         }
@@ -57,7 +59,7 @@ mod tests {
             name: Some(name.to_owned()),
         });
         let select = |selector| select_peer(selector, labels.to_vec()).map_err(|it| it.to_string());
-        for selector in ["one", "AAAAAAAAA", &identity] {
+        for selector in ["one", "AAAAAAAAA", &identity[..40], &identity] {
             assert_eq!(select(selector), Ok(PublicKey([0xaa; 32])), "{selector}");
         }
         for selector in ["two", "aaaaaaaa"] {

@@ -32,9 +32,11 @@ pub(super) async fn unban_peer(
 /// Returns the peer's new state once that is on disk. It also applies if the write fails.
 async fn set_banned(api: &Api, selector: &str, is_banned: bool) -> Result<PeerInfo, ApiError> {
     let engine = &api.relay.engine;
-    let identity = match selector.trim().parse() {
-        Ok(identity) => identity,
-        Err(_) => select_peer(selector, engine.query_node(list_labels))
+    let identity = match selector.trim().parse::<PublicKey>().ok() {
+        Some(identity) if identity.get_address().is_none() => identity,
+        // The ban of an address that starts no identity gets the error below.
+        address => select_peer(selector, engine.query_node(list_labels))
+            .or_else(|error| address.filter(|_| is_banned).ok_or(error))
             .map_err(ApiError::invalid_request)?,
     };
     if is_banned && engine.query_node(|node| is_only_producer_key(node, identity)) {
