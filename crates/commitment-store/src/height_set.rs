@@ -114,7 +114,28 @@ impl HeightSet {
     }
 
     pub fn intersect_range(&self, heights: Heights) -> Self {
-        self.intersection(&heights.into())
+        self.list_overlaps(heights).collect()
+    }
+
+    /// Iterates over the parts within `heights`, without visiting the other ranges.
+    fn list_overlaps(&self, heights: Heights) -> impl Iterator<Item = RangeInclusive<u64>> {
+        let ranges = self.0.overlapping(heights.first..=heights.last);
+        ranges.map(move |it| heights.first.max(*it.start())..=heights.last.min(*it.end()))
+    }
+
+    /// Returns the lowest `count_max` ranges within `heights`.
+    pub fn select_subset(&self, heights: Heights, count_max: usize) -> Self {
+        self.list_overlaps(heights).take(count_max).collect()
+    }
+
+    /// Like [`Self::select_subset`], and adds one range that contains all further ones.
+    pub fn select_superset(&self, heights: Heights, count_max: usize) -> Self {
+        let mut ranges = self.list_overlaps(heights);
+        let mut result: Self = ranges.by_ref().take(count_max).collect();
+        if let Some((next, bounds)) = ranges.next().zip(self.get_bounds()) {
+            result.insert(Heights::new(*next.start(), bounds.last.min(heights.last)));
+        }
+        result
     }
 
     /// Fills the smallest gaps until at most `count_max` ranges are left. No height is removed.

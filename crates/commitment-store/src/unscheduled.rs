@@ -70,6 +70,10 @@ impl Unscheduled {
         }
     }
 
+    pub fn count_announcements(&self) -> usize {
+        self.count
+    }
+
     pub fn get_seen_heights(&self) -> &HeightSet {
         &self.seen_heights
     }

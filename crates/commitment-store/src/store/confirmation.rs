@@ -68,6 +68,17 @@ impl CommitmentStore {
         self.catch_up.set_pending_peers(identities);
     }
 
+    /// Call it after `add_peer` if this node has dialed `identity`. Otherwise the votes of a peer that is not
+    /// known, pending or private do not count.
+    pub fn set_dialed(&mut self, identity: PublicKey) {
+        self.catch_up.set_dialed(identity);
+    }
+
+    /// Makes a banned `identity` count like a peer that has never replied.
+    pub fn remove_votes(&mut self, identity: PublicKey) {
+        self.catch_up.remove_votes(identity);
+    }
+
     /// Returns true if the store is known to be restored or new, and has received no turn since the start.
     pub fn has_only_restored_view(&self) -> bool {
         self.has_lost_data && !self.catch_up.has_received_turns

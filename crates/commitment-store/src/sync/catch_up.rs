@@ -18,7 +18,7 @@ use witness_primitives::{MILLISECOND_US, Timestamp};
 
 use super::Recovery;
 use super::tally::{Count, Tallies, Tally, find_heights};
-use super::vote::Role;
+use super::vote::{Peer, Role};
 use crate::Schedule;
 use crate::chain::Chain;
 use crate::height_set::HeightSet;
@@ -133,6 +133,9 @@ impl CatchUp {
                 peer.role =
                     if identities.contains(identity) { Role::Known } else { Role::Unsolicited };
             }
+            if !peer.is_connected && !peer.is_selected() {
+                peer.remove_claims();
+            }
         });
         if previous_role == Some(Role::Private) && has_public_peer {
             if self.tallies.first_shared_height == 0 {
@@ -193,7 +196,10 @@ impl CatchUp {
         self.tallies.update_peer(identity, |peer| {
             if !is_connected {
                 peer.silent_since.get_or_insert(timer.clock);
-                peer.requested_at = None;
+                (peer.requested_at, peer.is_dialed) = (None, false);
+                if !peer.is_selected() {
+                    peer.remove_claims();
+                }
                 // A recovery needs a reply on the next connection: the peer may restart and wait anew.
                 peer.hop_limit = if is_recovering { u8::MAX } else { 0 };
             } else if timer.has_start_ended() && !peer.was_connected {
@@ -209,6 +215,16 @@ impl CatchUp {
             }
             (peer.is_connected, peer.was_connected) = (is_connected, true);
         });
+    }
+
+    pub fn set_dialed(&mut self, identity: PublicKey) {
+        self.tallies.update_peer(identity, |peer| peer.is_dialed = true);
+    }
+
+    pub fn remove_votes(&mut self, identity: PublicKey) {
+        if self.tallies.get_peers().contains_key(&identity) {
+            self.tallies.update_peer(identity, |peer| peer.votes = Peer::new(peer.role).votes);
+        }
     }
 
     pub(super) fn is_private(&self, identity: &PublicKey) -> bool {

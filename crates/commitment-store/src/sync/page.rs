@@ -11,22 +11,23 @@ use witness_wire::{SyncReply, SyncRequest};
 use super::{
     ANNOUNCEMENT_COST, DIGEST_COST, FRAME_COST, SyncState, count_signatures, find_named_producer,
 };
+use crate::chain::Chain;
 use crate::height_set::HeightSet;
 use crate::heights::Heights;
 use crate::limits::*;
 use crate::unscheduled::Unscheduled;
-use crate::{CommitmentKey, Equivocation};
+use crate::{CommitmentKey, Equivocation, VersionedTurn};
 
-/// What a reply is charged for each bucket or entry that it passes without listing it.
-const OMISSION_COST: u64 = 8;
+/// What a reply is charged for each bucket, entry, turn or range that it passes without listing it.
+pub(super) const OMISSION_COST: u64 = 8;
+/// The turns of this node that one comparison with the requested turns examines. It covers a bucket.
+const COMPARED_TURNS_MAX: usize = 4 * SEGMENT_TURNS_MAX;
 
 #[derive(Default)]
 pub(crate) struct Page {
     pub reply: SyncReply,
     /// Where it omits an entry, or lists one that this node's schedule excludes.
     pub unlisted_heights: HeightSet,
-    /// Where the requested producer is the one in this node's schedule.
-    pub shared_heights: HeightSet,
     /// The restored choices that it omits for an invalid signature.
     pub invalid_keys: Vec<CommitmentKey>,
     pub cost: u64,
@@ -41,13 +42,12 @@ impl Page {
         state: &mut SyncState,
         unscheduled: &mut Unscheduled,
     ) -> Self {
-        let (mut page, chain) = (Self::default(), state.chain);
+        let mut page = Self::default();
         let count_max = if request.catch_up.is_some() {
             SEGMENT_PAGE_SIGNATURES
         } else {
             SYNC_PAGE_SIGNATURES_MAX
         };
-        page.shared_heights = chain.find_matching_heights(request.get_turns());
         page.add_entries(request, count_max, state);
 
         let is_requested = |key: &CommitmentKey| {
@@ -57,7 +57,12 @@ impl Page {
             is_on_page && is_named(request, key)
         };
         // A key has at most two, so at least one key is left over if the list is incomplete.
-        for announcement in unscheduled.list_verified(state.chain_id, is_requested, count_max + 3) {
+        let mut announcements = Vec::new();
+        if request.catch_up.as_ref().is_some_and(|it| it.needs_unscheduled) {
+            page.cost += unscheduled.count_announcements() as u64;
+            announcements = unscheduled.list_verified(state.chain_id, is_requested, count_max + 3);
+        }
+        for announcement in announcements {
             let (_, sides) = page.items.entry((&announcement.commitment).into()).or_default();
             if sides.iter().all(|side| side.commitment != announcement.commitment) {
                 sides.push(announcement);
@@ -75,15 +80,39 @@ impl Page {
         page
     }
 
+    /// Returns the part of `heights` at which the requested producer is the one in this node's schedule.
+    /// Beyond `COMPARED_TURNS_MAX`, it omits the lower heights of each requested turn.
+    pub fn find_shared_heights(
+        &mut self,
+        request: &SyncRequest,
+        chain: &Chain,
+        heights: Heights,
+    ) -> HeightSet {
+        let get_heights = |turn: &VersionedTurn| Heights::new(turn.first_height, turn.last_height);
+        let turns = request.get_turns();
+        let turns = turns[turns.partition_point(|it| it.last_height < heights.first)..].iter();
+        let named = turns.map_while(|it| Some((get_heights(it).intersect(heights)?, it.producer)));
+        let (mut shared, mut turn_count) = (HeightSet::default(), 0);
+        for (heights, producer) in named {
+            let count_max = COMPARED_TURNS_MAX.saturating_sub(turn_count).max(3);
+            let own_turns = chain.list_turns(chain.limit_turn_count(heights, count_max));
+            turn_count += own_turns.len();
+            let matches = own_turns.iter().filter(|turn| turn.producer == producer);
+            matches.for_each(|turn| shared.insert(get_heights(turn)));
+        }
+        self.cost += turn_count as u64 * OMISSION_COST;
+        shared
+    }
+
     fn add_entries(&mut self, request: &SyncRequest, count_max: usize, state: &mut SyncState) {
         let SyncState { chain_id, chain, table, tombstones, .. } = state;
         // Only catch-up covers the choices that were removed below finality.
         let tombstones = request.catch_up.is_some().then_some(*tombstones);
         let is_catch_up = tombstones.is_some();
         let (mut step_count, mut signature_count) = (0, 0);
-        let shared_heights = &self.shared_heights;
         let is_shared = |key: &CommitmentKey| {
-            chain.is_scheduled(key) && (!is_catch_up || shared_heights.contains(key.height))
+            chain.is_scheduled(key)
+                && (!is_catch_up || find_named_producer(request, key.height) == Some(key.producer))
         };
         let list_removed =
             |blocks: &_| tombstones.map(|it| it.list_removed(blocks)).unwrap_or_default();
@@ -106,7 +135,9 @@ impl Page {
                 let heights = Heights::new(covered.start().height, covered.end().height);
                 if is_equal {
                     continue;
-                } else if is_catch_up && !self.shared_heights.overlaps(heights) {
+                } else if is_catch_up
+                    && self.find_shared_heights(request, chain, heights).is_empty()
+                {
                     self.unlisted_heights.insert(heights);
                     continue;
                 }

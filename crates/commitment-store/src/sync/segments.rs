@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use witness_commitment::{Announcement, PublicKey};
 use witness_wire::{BUCKET_HEIGHT_COUNT, CatchUpRequest, SyncReply, SyncRequest, SyncStage};
 
-use super::report::{compute_peers_digest, read_report};
+use super::report::{compute_peers_digest, limit_report, read_report};
 use super::session::OpenRequest;
 use super::vote::Vote;
 use super::{SyncState, find_named_producer};
@@ -21,8 +21,6 @@ use crate::{BlockId, CommitmentKey, Offense, VersionedTurn, verify_equivocation}
 
 /// The lowest turns that a request names before the peer's fence shows which ones are needed.
 const DEFAULT_TURN_COUNT: usize = 16;
-/// A peer whose votes have this many ranges, beyond four for each turn, is not polled.
-const VOTE_RANGES_MAX: usize = 256;
 
 /// Lists the segments in the buckets within `NEAR_HEIGHT_COUNT` of `height`, with those from `height` first.
 pub(super) fn list_live_segments(chain: &Chain, height: u64) -> Vec<Heights> {
@@ -42,7 +40,8 @@ pub(super) fn list_live_segments(chain: &Chain, height: u64) -> Vec<Heights> {
 }
 
 /// Returns the open heights at which a further reply of `identity` could permit accepting or signing.
-/// Outside of `live_heights`, a ready peer is not polled for a rollback of its finality.
+/// Outside of `live_heights`, a ready peer is not polled for a rollback of its finality, and one with
+/// fragmented votes is not polled at all.
 pub(super) fn find_needed_heights(
     SyncState { chain, catch_up, .. }: &SyncState,
     identity: &PublicKey,
@@ -51,13 +50,14 @@ pub(super) fn find_needed_heights(
     let (peer, scheduled) =
         (&catch_up.tallies.get_peers()[identity], &catch_up.tallies.scheduled_heights);
     let refused = catch_up.recovery.refused_heights.intersection(scheduled);
-    let needed =
+    let mut needed =
         catch_up.unconfirmed_heights.union(&refused).intersect_range(chain.get_open_heights());
     if needed.is_empty() {
         return needed;
     }
-    if peer.votes.len() > VOTE_RANGES_MAX + 4 * chain.get_schedule().get_turns().len() {
-        return needed.intersection(&peer.find_heights(|vote| vote.stage.is_none()));
+    if peer.is_fragmented {
+        let unheard = peer.find_heights(|vote| vote.stage.is_none() && !peer.is_stalling);
+        needed = needed.intersection(&unheard.union(live_heights));
     }
     let polled =
         peer.find_heights(|vote| vote.is_final).intersection(&refused).intersection(live_heights);
@@ -165,7 +165,7 @@ pub(super) fn record_reply(
     let SyncState { chain, catch_up, .. } = state;
     let unnamed = (covered.intersection(&catch_up.tallies.scheduled_heights))
         .difference(&HeightSet::from_turns(request.get_turns()));
-    let report = read_report(reply, request);
+    let mut report = read_report(reply, request);
     let has_same_peers = report.peers_digest.is_some()
         && report.peers_digest == compute_peers_digest(catch_up, &identity);
     catch_up.tallies.update_peer(identity, |peer| {
@@ -181,7 +181,17 @@ pub(super) fn record_reply(
         peer.edit_votes(&final_heights, |vote| {
             *vote = Vote { stage: Some(SyncStage::CatchingUp), ..Vote::default() }
         });
-        peer.record_votes(reply, &report, &covered, &unnamed)
+        let previous_votes = peer.votes.clone();
+        let heard = peer.record_votes(reply, &report, &covered, &unnamed);
+        peer.is_fragmented = peer.has_too_many_ranges(chain.get_schedule());
+        if !peer.is_fragmented {
+            return heard;
+        }
+        peer.votes = previous_votes;
+        limit_report(&mut report, 1);
+        let heard = peer.record_votes(reply, &report, &covered, &unnamed);
+        // Each short page could add ranges.
+        if peer.is_stalling { Heights::ALL.into() } else { heard }
     })
 }
 

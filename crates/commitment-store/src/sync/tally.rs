@@ -18,6 +18,8 @@ const READY_PEER_COUNT: i32 = 3;
 /// The timeout for a private peer while no voter is ready. It may be the only node that kept its disk,
 /// and it cannot be dialed: it notices a silent connection after 2 s, and then dials again.
 const PRIVATE_TIMEOUT_US: u64 = 3 * SECOND_US;
+/// From the start, until a ready peer is a quorum although it has only dialed this node.
+const UNSELECTED_QUORUM_DELAY_US: u64 = 10 * SECOND_US;
 /// How far the wait for a private peer spreads: the diameter of a roster of 1,000 nodes.
 const PRIVATE_WAIT_HOPS_MAX: u8 = 3;
 /// How far a wait spreads among nodes that have lost data: a mesh of six hops, with a margin.
@@ -49,20 +51,28 @@ pub(super) enum Count {
     Ready,
     ReadyChosen,
     ReadyVoter,
+    ReadyUnselected,
     Forced,
     /// The first of `RECOVERY_HOPS_MAX` counts: the voters whose hop limit exceeds 0, 1, and so on.
     HopLimit,
 }
 
 /// The second array has the votes that count only under [`Tally::counts_above_schedule`].
-type Counts = [[i32; Count::HopLimit as usize + RECOVERY_HOPS_MAX as usize]; 2];
+type Counts = [[i32; COUNTS_LEN]; 2];
+const COUNTS_LEN: usize = Count::HopLimit as usize + RECOVERY_HOPS_MAX as usize;
+const ZERO_COUNTS: Counts = [[0; COUNTS_LEN]; 2];
 
 fn count_vote(peer: &Peer, vote: &Vote, is_voter: bool, is_member: bool) -> Counts {
     use Count::*;
     let (is_heard, is_chosen) = (vote.stage.is_some(), peer.role != Role::Unsolicited);
     let has_majority = is_member && vote.stage >= Some(SyncStage::HeardMajority);
     let is_ready = is_member && vote.stage == Some(SyncStage::Ready);
-    let mut counts = Counts::default();
+    let mut counts = ZERO_COUNTS;
+    if !peer.is_selected() {
+        counts[0][AwaitedForReply as usize] = (peer.waits.for_reply && !is_heard).into();
+        counts[0][ReadyUnselected as usize] = (is_member && vote.is_complete()).into();
+        return counts;
+    }
     for (count, applies) in [
         (Voter, is_voter),
         (UnheardVoter, is_voter && !is_heard),
@@ -106,6 +116,22 @@ fn add_counts(sums: &mut Counts, counts: &Counts, factor: i32) {
     pairs.for_each(|(sum, count)| *sum += factor * count);
 }
 
+/// The timeouts that belong to no single peer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Deadlines {
+    is_private_wait_over: bool,
+    counts_unselected_peers: bool,
+}
+
+impl Deadlines {
+    fn new(timer: Timer) -> Self {
+        Self {
+            is_private_wait_over: !timer.is_running(0, PRIVATE_TIMEOUT_US),
+            counts_unselected_peers: timer.clock >= UNSELECTED_QUORUM_DELAY_US,
+        }
+    }
+}
+
 /// The peers and their sums. After a change of a public field, call [`Self::update_peers`].
 #[derive(Debug, Default)]
 pub(super) struct Tallies {
@@ -121,7 +147,7 @@ pub(super) struct Tallies {
     pub timer: Timer,
     /// Only a ready peer is a quorum. A majority of followers knows nothing of the validators' network.
     pub needs_ready_peer: bool,
-    is_private_wait_over: bool,
+    deadlines: Deadlines,
     /// An input of the rules has changed since the caller cleared it.
     pub is_changed: bool,
 }
@@ -151,7 +177,7 @@ impl Tallies {
     /// Edits every peer, and computes the sums anew.
     pub fn update_peers(&mut self, mut edit: impl FnMut(&PublicKey, &mut Peer)) {
         self.differences.clear();
-        let mut counts = Counts::default();
+        let mut counts = ZERO_COUNTS;
         counts[0][Count::Scheduled as usize] = 1;
         self.scheduled_heights.clone().list_ranges().for_each(|it| self.add_range(it, &counts, 1));
         for (identity, mut peer) in std::mem::take(&mut self.peers) {
@@ -169,8 +195,8 @@ impl Tallies {
         for identity in Vec::from_iter(expired.map(|(identity, _)| *identity)) {
             self.update_peer(identity, |_| {});
         }
-        let is_over = !self.timer.is_running(0, PRIVATE_TIMEOUT_US);
-        self.is_changed |= std::mem::replace(&mut self.is_private_wait_over, is_over) != is_over;
+        let deadlines = Deadlines::new(self.timer);
+        self.is_changed |= std::mem::replace(&mut self.deadlines, deadlines) != deadlines;
     }
 
     fn add_peer(&mut self, peer: &Peer, factor: i32) {
@@ -194,9 +220,9 @@ impl Tallies {
     fn add_range(&mut self, heights: Heights, counts: &Counts, factor: i32) {
         let end = heights.last.checked_add(1).map(|height| (height, -factor));
         for (height, factor) in end.into_iter().chain([(heights.first, factor)]) {
-            let difference = self.differences.entry(height).or_default();
+            let difference = self.differences.entry(height).or_insert(ZERO_COUNTS);
             add_counts(difference, counts, factor);
-            if *difference == Counts::default() {
+            if *difference == ZERO_COUNTS {
                 self.differences.remove(&height);
             }
         }
@@ -206,10 +232,10 @@ impl Tallies {
     pub fn list_tallies(&self) -> Vec<Tally> {
         let mut tally = Tally {
             heights: Heights::ALL,
-            counts: Counts::default(),
+            counts: ZERO_COUNTS,
             knows_voters: self.voter_role.is_some(),
             needs_ready_peer: self.needs_ready_peer,
-            is_private_wait_over: !self.timer.is_running(0, PRIVATE_TIMEOUT_US),
+            deadlines: Deadlines::new(self.timer),
         };
         let mut tallies = Vec::with_capacity(self.differences.len() + 1);
         for (&height, difference) in &self.differences {
@@ -231,7 +257,7 @@ pub(super) struct Tally {
     counts: Counts,
     knows_voters: bool,
     needs_ready_peer: bool,
-    is_private_wait_over: bool,
+    deadlines: Deadlines,
 }
 
 pub(super) fn find_heights(tallies: &[Tally], predicate: impl Fn(&Tally) -> bool) -> HeightSet {
@@ -271,11 +297,12 @@ impl Tally {
         self.is_majority(Count::MajorityVoter, Count::MajorityWithSamePeers)
     }
 
-    /// A quorum is one ready peer, or a majority of the voters that have each heard a majority of
+    /// A quorum is one ready peer that this node has selected, or a majority of the voters that have each heard a majority of
     /// theirs. A whole network starts in the second way.
     pub fn has_quorum(&self, is_recovering: bool) -> bool {
-        let has_votes =
-            self.has_any(Count::Ready) || (!self.needs_ready_peer && self.has_informed_majority());
+        let has_votes = self.has_any(Count::Ready)
+            || (self.deadlines.counts_unselected_peers && self.has_any(Count::ReadyUnselected))
+            || (!self.needs_ready_peer && self.has_informed_majority());
         (self.knows_voters && !self.has_any(Count::Voter))
             || (has_votes && (!is_recovering || self.get_recovery_hop_limit() == 0))
     }
@@ -303,7 +330,7 @@ impl Tally {
     /// Returns a value above 0 while a private peer of this node, or of one near it, is awaited.
     pub fn get_private_wait_hop_limit(&self) -> u8 {
         match self.has_any(Count::UnheardPrivate) {
-            _ if self.is_private_wait_over || self.has_any(Count::ReadyVoter) => 0,
+            _ if self.deadlines.is_private_wait_over || self.has_any(Count::ReadyVoter) => 0,
             true => PRIVATE_WAIT_HOPS_MAX + 1,
             false => self.get_highest_hop_limit().min(PRIVATE_WAIT_HOPS_MAX),
         }

@@ -7,14 +7,18 @@ use rangemap::RangeInclusiveMap;
 use witness_primitives::{MILLISECOND_US, SECOND_US, Timestamp};
 use witness_wire::{CatchUpReport, SyncReply, SyncStage};
 
-use crate::BlockId;
-use crate::height_set::HeightSet;
+use crate::height_set::{HEIGHT_RANGES_MAX, HeightSet};
 use crate::heights::Heights;
+use crate::{BlockId, Schedule};
 
 /// A peer that leaves a request unanswered for this long counts as unreachable.
 pub(super) const TIMEOUT_US: u64 = SECOND_US;
 /// A running private peer has dialed this node within this time of its start: it retries every 0.4 s.
 const PRIVATE_DIAL_US: u64 = 600 * MILLISECOND_US;
+/// The ranges of one peer's votes: in total, and those that start where no turn starts or ends. Only the
+/// latter add up over peers.
+const VOTE_RANGES_MAX: usize = 4096;
+const UNALIGNED_VOTE_RANGES_MAX: usize = 64;
 
 /// The running time of this process, and its value at the first quorum. No timeout starts before that.
 #[derive(Clone, Copy, Debug, Default)]
@@ -77,10 +81,14 @@ pub(super) struct Peer {
     pub role: Role,
     /// This node dials it for a pending roster. It is awaited even before it connects.
     pub is_pending: bool,
+    /// This node has dialed its connection.
+    pub is_dialed: bool,
     /// From this height on, the peer is no member of the network, and may have missed any block.
     pub removal_height: Option<u64>,
     /// Has every height.
     pub votes: RangeInclusiveMap<u64, Vote>,
+    /// Its latest report would have exceeded the limits on `votes`, so one range of each list was recorded.
+    pub is_fragmented: bool,
     /// See [`CatchUpReport::private_wait_hop_limit`].
     pub hop_limit: u8,
     /// Both nodes have chosen the same other peers, and neither has started with an empty disk.
@@ -125,6 +133,37 @@ impl Peer {
             for_reply: is_present && (is_in_round || (is_timely && !self.is_stalling)),
             for_readiness: is_present && is_in_round && self.role != Role::Unsolicited,
         }
+    }
+
+    /// Returns false if the peer has only dialed this node, which any roster node can do.
+    pub fn is_selected(&self) -> bool {
+        self.role != Role::Unsolicited || self.is_pending || self.is_dialed
+    }
+
+    pub fn has_too_many_ranges(&self, schedule: &Schedule) -> bool {
+        let is_aligned = |height: u64| {
+            schedule.find_turn(height).is_some_and(|turn| turn.first_height == height)
+                || height.checked_sub(1).is_none_or(|previous| {
+                    schedule.find_turn(previous).is_some_and(|turn| turn.last_height == previous)
+                })
+        };
+        let unaligned = self.votes.iter().filter(|(range, _)| !is_aligned(*range.start()));
+        self.votes.len()
+            > if self.is_selected() { VOTE_RANGES_MAX } else { UNALIGNED_VOTE_RANGES_MAX }
+            || unaligned.count() > UNALIGNED_VOTE_RANGES_MAX
+    }
+
+    /// Removes the votes of a peer that has left and that this node does not dial permanently. Its fence
+    /// stays, because it may return with a lost choice. So do the heights that it has covered, because peers
+    /// that reconnect in turn would otherwise be awaited without end.
+    pub fn remove_claims(&mut self) {
+        let mut fenced = self.find_heights(|vote| vote.is_fenced);
+        let mut unheard = self.find_heights(|vote| vote.stage.is_none());
+        [&mut fenced, &mut unheard].into_iter().for_each(|it| it.merge_ranges(HEIGHT_RANGES_MAX));
+        let vote = Vote { stage: Some(SyncStage::CatchingUp), ..Vote::default() };
+        self.votes = [(0..=u64::MAX, vote)].into();
+        self.edit_votes(&unheard, |vote| vote.stage = None);
+        self.edit_votes(&fenced, |vote| vote.is_fenced = true);
     }
 
     pub fn find_heights(&self, predicate: impl Fn(&Vote) -> bool) -> HeightSet {

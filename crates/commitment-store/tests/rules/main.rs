@@ -11,6 +11,7 @@ mod fences;
 mod harness;
 mod header_roots;
 mod hostile_pages;
+mod hostile_votes;
 mod lagging_peers;
 mod lookup_floods;
 mod lost_choices;

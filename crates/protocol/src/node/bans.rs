@@ -22,6 +22,9 @@ impl<S: ChunkScheme> Node<S> {
         if was_banned != is_banned {
             self.actions.push_back(Action::Persist(Record::Bans(self.get_bans().clone())));
             self.route_outputs(now);
+            if is_banned {
+                self.store.remove_votes(identity);
+            }
         }
         Ok(())
     }

@@ -179,7 +179,12 @@ impl<S: ChunkScheme> Node<S> {
         self.transfers.send_heartbeat(now, peer);
         match self.peers.get_role(peer) {
             PeerRole::Observer => self.store.add_observer(peer, identity),
-            _ => self.store.add_peer(now, peer, identity),
+            _ => {
+                self.store.add_peer(now, peer, identity);
+                if is_outbound {
+                    self.store.set_dialed(identity);
+                }
+            }
         }
         if self.peers.get_rosters().find_removal_height(&identity).is_some() {
             self.apply_removal_heights(now);
