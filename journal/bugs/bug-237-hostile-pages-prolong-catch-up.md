@@ -77,3 +77,5 @@ Requests for the coming heights can be sent ahead, but were the removed probes: 
 
 The expected failures are `lost_choice_above_the_start_height_is_recovered_from_a_holder_of_each_release` and `lost_signature_is_recovered_from_a_holder_of_each_release` in `block_checks.rs`.
 Each first passes with a holder of this release and the same store. The delay of the checks is `peer_with_truncated_pages_delays_the_missed_blocks_by_at_most_one_timeout`: 20 blocks take 27.6 s.
+
+**Since then** peers without `segment` are refused, which ends the wrong answer: [bug 392](bug-392-earlier-release-weakens-catch-up.md).

@@ -20,3 +20,5 @@ They see what the nodes of bug 225 see beside an honest gateway, so any rule tha
 expected failure `false_finality_of_one_peer_does_not_keep_a_restored_network_from_signing`.
 
 **Since 0.5.0** the exemption of a first start needs more voters with the height open than with it final. That fixes bug 225's rule test, and lets one liar stop a new network of three.
+
+**The open part** is [bug 393](bug-393-wrong-finality-stops-signing.md), which is fixed.

@@ -22,3 +22,5 @@ so the named gaps were still merged.
 A peer of an earlier release still merges its ranges.
 Beside only such peers a node is ready, and confirms the merged turns as its requests narrow: after 5.6 s with 30 gaps, 21 s with 100, 46 s with 200 and 134 s with 500, in virtual time.
 That peer is this code without the extension, not the binary of 0.4.0. The expected failure is `forged_announcements_in_30_gaps_delay_no_turn_beside_an_earlier_release`.
+
+**The open part** ended with [bug 392](bug-392-earlier-release-weakens-catch-up.md).

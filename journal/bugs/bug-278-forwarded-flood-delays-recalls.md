@@ -19,3 +19,5 @@ A block that the flood has queued first joins that group as well.
 
 **Tests.** In `crates/commitment-store/tests/rules/lookup_floods.rs`: `invented_blocks_that_a_requester_forwards_do_not_delay_its_own_lookup`, `forwarded_flood_of_real_blocks_does_not_delay_the_forwarder`, and the expected failure
 `forwarded_flood_of_real_blocks_does_not_delay_a_reader_behind_the_forwarder`.
+
+**The open part** ended with [bug 392](bug-392-earlier-release-weakens-catch-up.md), which deleted the lookups by `SyncRequest`.

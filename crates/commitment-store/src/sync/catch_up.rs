@@ -18,7 +18,7 @@ use witness_primitives::{MILLISECOND_US, Timestamp};
 
 use super::Recovery;
 use super::tally::{Count, Tallies, Tally, find_heights};
-use super::vote::{Peer, Role};
+use super::vote::{Peer, Role, TIMEOUT_US};
 use crate::Schedule;
 use crate::chain::Chain;
 use crate::height_set::HeightSet;
@@ -139,7 +139,7 @@ impl CatchUp {
         });
         if previous_role == Some(Role::Private) && has_public_peer {
             if self.tallies.first_shared_height == 0 {
-                (self.is_ready, self.tallies.timer.quorum_at) = (false, None);
+                self.restart_readiness();
             }
             self.start_round(&Heights::new(self.tallies.first_shared_height, u64::MAX).into());
         }
@@ -176,7 +176,7 @@ impl CatchUp {
         reopened = reopened.difference(&supported).difference(&self.unconfirmed_heights);
         reopened = reopened.intersect_range(chain.get_open_heights());
         if reopened.contains(self.get_first_open_height(chain)) && reopened.contains(u64::MAX) {
-            (self.is_ready, self.tallies.timer.quorum_at) = (false, None);
+            self.restart_readiness();
             reopened = Heights::ALL.into();
         }
         self.start_round(&reopened);
@@ -193,10 +193,15 @@ impl CatchUp {
 
     pub fn set_connected(&mut self, identity: PublicKey, is_connected: bool) {
         let (timer, is_recovering) = (self.tallies.timer, self.recovery.is_active);
+        let last_height = self.tallies.scheduled_heights.get_bounds().map(|it| it.last);
+        let unscheduled =
+            HeightSet::from(Heights::ALL).difference(&HeightSet::from_last_height(last_height));
         self.tallies.update_peer(identity, |peer| {
             if !is_connected {
                 peer.silent_since.get_or_insert(timer.clock);
                 (peer.requested_at, peer.is_dialed) = (None, false);
+                // A finality above the schedule counts again only if the peer returns and repeats it.
+                peer.edit_votes(&unscheduled, |vote| vote.is_final = false);
                 if !peer.is_selected() {
                     peer.remove_claims();
                 }
@@ -252,7 +257,9 @@ impl CatchUp {
 
     /// Returns true if the node may sign at `height`. The operator's command does not permit that.
     pub fn may_sign(&self, height: u64) -> bool {
-        !self.unconfirmed_heights.contains(height)
+        let is_overdue =
+            self.recovery.has_credible_records && self.recovery.overdue_heights.contains(height);
+        (is_overdue || !self.unconfirmed_heights.contains(height))
             && !self.recovery.refused_heights.contains(height)
     }
 
@@ -306,9 +313,15 @@ impl CatchUp {
         }
     }
 
+    fn restart_readiness(&mut self) {
+        self.is_ready = false;
+        (self.tallies.timer.quorum_at, self.tallies.timer.votes_at) = (None, None);
+    }
+
     fn reopen_heights(&mut self, heights: &HeightSet) {
         self.unconfirmed_heights = self.unconfirmed_heights.union(heights);
         self.forced_heights = self.forced_heights.difference(heights);
+        self.recovery.overdue_heights = self.recovery.overdue_heights.difference(heights);
         self.invalidated_heights = self.invalidated_heights.union(heights);
         self.summary.majority_heights = self.summary.majority_heights.difference(heights);
     }
@@ -352,6 +365,12 @@ impl CatchUp {
 
     /// Applies the rules, and returns the heights that they newly confirm.
     pub fn confirm_heights(&mut self, chain: &Chain) -> HeightSet {
+        // After the first second it can only fall, with a rollback.
+        let height = chain.list_headers(Heights::ALL).next_back().map(|key| key.height);
+        if !self.tallies.timer.has_had_votes_for(TIMEOUT_US) || height < self.recovery.start_height
+        {
+            self.recovery.start_height = height;
+        }
         if self.is_ready && self.has_had_quorum() && !std::mem::take(&mut self.tallies.is_changed) {
             return HeightSet::default();
         }
@@ -364,15 +383,32 @@ impl CatchUp {
         // A forced peer is no quorum. It replaces one only for accepting: the node is then forced too.
         let peer_forced_heights =
             find_heights(&tallies, |it| has_inputs && it.has_any(Count::Forced));
+        // So does the validator's view at the end of a recovery's wait, above the blocks that it may have read.
+        let may_be_overdue = has_inputs && self.has_received_turns && self.recovery.is_active;
+        let overdue = find_heights(&tallies, |it| may_be_overdue && it.is_recovery_overdue());
         let candidates = quorum
-            .union(&peer_forced_heights.difference(&self.forced_heights))
+            .union(&peer_forced_heights.union(&overdue).difference(&self.forced_heights))
             .intersection(&self.unconfirmed_heights);
         // A quorum for final heights alone starts no timeout.
-        if candidates.overlaps(Heights::new(first_open_height, u64::MAX)) {
-            self.tallies.timer.quorum_at.get_or_insert(self.tallies.timer.clock);
+        let (open_heights, timer) =
+            (Heights::new(first_open_height, u64::MAX), &mut self.tallies.timer);
+        if candidates.overlaps(open_heights) {
+            timer.quorum_at.get_or_insert(timer.clock);
         }
-        let mut confirmed =
-            candidates.difference(&find_heights(&tallies, Tally::is_any_peer_awaited));
+        let has_votes =
+            |it: &Tally| has_inputs && it.heights.last >= first_open_height && it.has_quorum(false);
+        if timer.votes_at.is_none() && (timer.quorum_at.is_some() || tallies.iter().any(has_votes))
+        {
+            timer.votes_at = Some(timer.clock);
+        }
+        let awaited = find_heights(&tallies, Tally::is_any_peer_awaited);
+        let old_heights = HeightSet::from_last_height(self.recovery.start_height)
+            .intersection(&self.recovery.unrecovered_heights);
+        let delayed = (find_heights(&tallies, Tally::is_majority_awaited))
+            .union(&overdue.difference(&quorum).difference(&peer_forced_heights))
+            .intersection(&old_heights);
+        self.recovery.overdue_heights = overdue.difference(&quorum).difference(&awaited);
+        let mut confirmed = candidates.difference(&awaited).difference(&delayed);
         self.unconfirmed_heights =
             self.unconfirmed_heights.difference(&confirmed.intersection(&quorum));
         self.forced_heights =
@@ -401,7 +437,7 @@ impl CatchUp {
                 || !self.forced_heights.is_empty()
                 || !self.find_recovery_heights(chain).is_empty();
         }
-        self.recovery.apply_tallies(&tallies, chain.get_open_heights());
+        self.recovery.apply_tallies(&tallies, chain.get_open_heights(), self.has_received_turns);
         self.summary = Summary {
             majority_heights: find_heights(&tallies, |it| has_inputs && it.has_heard_majority()),
             fenced_heights: find_heights(&tallies, |it| it.has_any(Count::Fenced)),

@@ -25,6 +25,12 @@ pub(crate) struct Recovery {
     pub is_first_start: bool,
     /// It has started with [`DiskState::Lost`], and has yet to confirm all scheduled heights.
     pub is_active: bool,
+    /// The signing records of its keys prevent a second signature, whatever the store has lost.
+    pub has_credible_records: bool,
+    /// The highest header in the first second of catch-up. The validator has read no block above it.
+    pub start_height: Option<u64>,
+    /// The unconfirmed heights of [`Tally::is_recovery_overdue`] at which no peer is awaited.
+    pub overdue_heights: HeightSet,
     /// The heights that the node had yet to recover from an empty disk when it started.
     pub unrecovered_heights: HeightSet,
     /// The heights that were final during a recovery, so that the lost choices were not fetched.
@@ -63,7 +69,12 @@ impl Recovery {
         }
     }
 
-    pub(super) fn apply_tallies(&mut self, tallies: &[Tally], open_heights: Heights) {
+    pub(super) fn apply_tallies(
+        &mut self,
+        tallies: &[Tally],
+        open_heights: Heights,
+        has_validator_view: bool,
+    ) {
         let unrecovered = self.unrecovered_heights.intersect_range(open_heights);
         let find = |predicate: &dyn Fn(&Tally) -> bool| {
             find_heights(tallies, predicate).intersection(&unrecovered)
@@ -76,8 +87,11 @@ impl Recovery {
         let unfetched =
             find(&|it| is_peer_final(it) && it.has_any(Count::ReadyFinal) && !is_outvoted(it));
         let doubtful = find(&|it| is_peer_final(it) || it.get_count(Count::Lost) > 1);
-        self.peer_final_heights = find(&is_peer_final);
-        self.refused_heights = find(&|it| is_peer_final(it) || it.is_announcement_lost());
+        let may_outvote = has_validator_view && self.has_credible_records;
+        let is_refused =
+            |it: &Tally| is_peer_final(it) && !(may_outvote && it.is_finality_outvoted());
+        self.peer_final_heights = find(&is_refused);
+        self.refused_heights = find(&|it| is_refused(it) || it.is_announcement_lost());
         self.unfetched_heights = unfetched.union(&self.skipped_heights);
         self.doubtful_heights = doubtful.union(&self.skipped_heights);
     }

@@ -20,6 +20,11 @@ const READY_PEER_COUNT: i32 = 3;
 const PRIVATE_TIMEOUT_US: u64 = 3 * SECOND_US;
 /// From the start, until a ready peer is a quorum although it has only dialed this node.
 const UNSELECTED_QUORUM_DELAY_US: u64 = 10 * SECOND_US;
+/// How long a node that has lost data waits for every peer, and for a peer to correct its finality,
+/// before it relies on its validator's view and its signing records.
+const RECOVERY_TIMEOUT_US: u64 = 10 * SECOND_US;
+/// How long such a node waits for a majority of its voters, at the heights that its validator may have read.
+const OLD_HEIGHT_TIMEOUT_US: u64 = 30 * SECOND_US;
 /// How far the wait for a private peer spreads: the diameter of a roster of 1,000 nodes.
 const PRIVATE_WAIT_HOPS_MAX: u8 = 3;
 /// How far a wait spreads among nodes that have lost data: a mesh of six hops, with a margin.
@@ -121,6 +126,8 @@ fn add_counts(sums: &mut Counts, counts: &Counts, factor: i32) {
 struct Deadlines {
     is_private_wait_over: bool,
     counts_unselected_peers: bool,
+    is_recovery_overdue: bool,
+    is_old_height_wait_over: bool,
 }
 
 impl Deadlines {
@@ -128,6 +135,8 @@ impl Deadlines {
         Self {
             is_private_wait_over: !timer.is_running(0, PRIVATE_TIMEOUT_US),
             counts_unselected_peers: timer.clock >= UNSELECTED_QUORUM_DELAY_US,
+            is_recovery_overdue: timer.has_had_votes_for(RECOVERY_TIMEOUT_US),
+            is_old_height_wait_over: timer.has_had_votes_for(OLD_HEIGHT_TIMEOUT_US),
         }
     }
 }
@@ -305,6 +314,26 @@ impl Tally {
             || (!self.needs_ready_peer && self.has_informed_majority());
         (self.knows_voters && !self.has_any(Count::Voter))
             || (has_votes && (!is_recovering || self.get_recovery_hop_limit() == 0))
+    }
+
+    /// Returns true if only the wait for every peer prevents a quorum, and has lasted for its timeout.
+    pub fn is_recovery_overdue(&self) -> bool {
+        self.deadlines.is_recovery_overdue && self.has_quorum(false)
+    }
+
+    /// Returns true if that timeout has passed, and the validator's finality and the voters that share it
+    /// outnumber the peers at which the height is final.
+    pub fn is_finality_outvoted(&self) -> bool {
+        self.deadlines.is_recovery_overdue
+            && self.get_count(Count::OpenVoter) >= self.get_count(Count::Final)
+    }
+
+    /// A choice that this node has delivered went to all of its connected peers, so a majority of them
+    /// probably has it, although a single ready peer may not.
+    pub fn is_majority_awaited(&self) -> bool {
+        !self.deadlines.is_old_height_wait_over
+            && self.has_any(Count::UnheardVoter)
+            && 2 * self.get_count(Count::UnheardVoter) >= self.get_count(Count::Voter)
     }
 
     /// With fewer than three ready peers and no majority, a chosen peer is awaited until it is ready.

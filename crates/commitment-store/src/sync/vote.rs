@@ -25,11 +25,18 @@ const UNALIGNED_VOTE_RANGES_MAX: usize = 64;
 pub(super) struct Timer {
     pub clock: Timestamp,
     pub quorum_at: Option<Timestamp>,
+    /// When the votes were first enough for a node that has lost nothing.
+    pub votes_at: Option<Timestamp>,
 }
 
 impl Timer {
     pub fn is_running(self, started_at: Timestamp, timeout_us: u64) -> bool {
         self.quorum_at.is_none_or(|quorum_at| self.clock < started_at.max(quorum_at) + timeout_us)
+    }
+
+    /// Returns true from `duration_us` after `votes_at`.
+    pub fn has_had_votes_for(self, duration_us: u64) -> bool {
+        self.votes_at.is_some_and(|votes_at| self.clock >= votes_at + duration_us)
     }
 
     /// Returns true once the time for the peers' first replies is over.

@@ -19,6 +19,7 @@ mod other_schedules;
 mod quorum_limits;
 mod reconciliation;
 mod recovery;
+mod recovery_timeouts;
 mod removed_choices;
 mod restored_disks;
 mod retention;

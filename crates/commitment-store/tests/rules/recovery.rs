@@ -449,7 +449,9 @@ fn assert_new_turn_is_signed_after_false_finality(has_lost_data: bool) {
     network.advance_time(100);
     for node in 0..3 {
         assert!(can_publish(&network, node, 101), "node {node} cannot sign in the new turn");
-        assert_eq!(network.get_store(node).find_peer_finalized_height(), None);
+        // After a loss, only a credible record outvotes the finality of the heights that were scheduled.
+        let expected = has_lost_data.then_some(100);
+        assert_eq!(network.get_store(node).find_peer_finalized_height(), expected);
     }
 }
 
@@ -458,9 +460,7 @@ fn false_finality_of_one_peer_does_not_keep_a_new_network_from_signing_after_a_r
     assert_new_turn_is_signed_after_false_finality(false);
 }
 
-/// To the honest nodes it equals `wiped_node_permits_no_signature_at_a_height_that_is_final_at_its_other_peers`.
 #[test]
-#[should_panic(expected = "node 0 cannot sign in the new turn")]
 fn false_finality_of_one_peer_does_not_keep_a_restored_network_from_signing() {
     assert_new_turn_is_signed_after_false_finality(true);
 }

@@ -155,6 +155,11 @@ impl<S: ChunkScheme> Node<S> {
         node
     }
 
+    /// See [`CommitmentStore::set_has_credible_records`].
+    pub fn set_has_credible_records(&mut self, has_credible_records: bool) {
+        self.store.set_has_credible_records(has_credible_records);
+    }
+
     fn add_connection(
         &mut self,
         now: Timestamp,

@@ -126,6 +126,11 @@ impl Signers {
         flush_records(&self.records).await;
     }
 
+    /// A signer process has a disk of its own, so a loss at this relay says nothing against its records.
+    pub(crate) fn has_credible_records(&self) -> bool {
+        self.records.values().all(|record| record.is_credible())
+    }
+
     pub(crate) fn list_producers(&self) -> Vec<PublicKey> {
         self.by_producer.keys().copied().collect()
     }

@@ -46,6 +46,7 @@ mod signer;
 mod signing_imports;
 mod signing_migration;
 mod signing_records;
+mod silent_holders;
 mod storage;
 mod store_formats;
 mod support;

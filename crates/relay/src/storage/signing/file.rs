@@ -119,12 +119,13 @@ impl RecordFile {
         let plan = paths.plan_start()?;
         // The marker goes first, so that no crash leaves both it and a record.
         let removal = paths.get_unused_marker().remove();
-        let state = match plan {
+        let mut state = match plan {
             Plan::Open(state) => state,
             Plan::Migrate(migration) => migration.retire_other_files()?,
             Plan::Create => removal.map(|()| SignedState::new(paths.producer))?,
             Plan::Refuse(reason) => return Ok(Err(reason)),
         };
+        paths.apply_boot_marker(&mut state);
         file.store_state(&state, true).with_context(|| paths.describe_failure())?;
         Ok(Ok((file, state)))
     }

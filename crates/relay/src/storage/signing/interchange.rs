@@ -43,7 +43,7 @@ struct Version {
 
 impl Interchange {
     pub(super) fn new(chain_id: ChainId, state: &SignedState) -> Self {
-        let Header { min_height, pruned_height, export_count } = state.header;
+        let Header { min_height, pruned_height, export_count, .. } = state.header;
         let signed_blocks = state.entries.values().map(|&Entry { commitment, is_repeat }| {
             let Commitment { height, block_hash, witness_len, witness_root, .. } = commitment;
             SignedBlock { height, block_hash, witness_len, witness_root, repeat: is_repeat }
@@ -83,7 +83,7 @@ impl Interchange {
 
     pub(super) fn build_state(&self) -> SignedState {
         let Self { producer, min_height, pruned_height, export_count, .. } = *self;
-        let header = Header { min_height, pruned_height, export_count };
+        let header = Header { min_height, pruned_height, export_count, ..Header::default() };
         let mut state = SignedState { header, ..SignedState::new(producer) };
         for block in &self.signed_blocks {
             let SignedBlock { height, block_hash, witness_len, witness_root, repeat } = *block;

@@ -4,6 +4,7 @@
 //! it was written. Only three things activate a record: `key import`, the first start of a key that
 //! has an `UnusedMarker`, and the conversion of an earlier release's record.
 
+mod boot_marker;
 mod file;
 mod interchange;
 mod migration;

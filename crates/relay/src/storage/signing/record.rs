@@ -130,6 +130,12 @@ impl SigningRecord {
         self.read_state(|state| state.may_have_signed(block) || is_pending()).unwrap_or(true)
     }
 
+    /// Returns false without a record, or if it rests only on the statement that the key has never signed.
+    pub(crate) fn is_credible(&self) -> bool {
+        self.read_state(|state| !state.header.is_declared_unused || !state.entries.is_empty())
+            .unwrap_or(false)
+    }
+
     /// See [`SignedState::find_unrecorded_block`].
     pub(crate) fn find_unrecorded_block(
         &self,
@@ -223,7 +229,9 @@ impl SigningRecord {
             let mut state = self.state.lock();
             self.health.lock().pending = None;
             result?;
-            state.as_mut().expect("a record stays open").apply_update(update);
+            let state = state.as_mut().expect("a record stays open");
+            state.apply_update(update);
+            self.paths.write_boot_marker(Entry { commitment, is_repeat }, state);
         }
         Ok(RecordedCommitment(commitment))
     }

@@ -29,6 +29,9 @@ pub(super) struct Header {
     pub pruned_height: Option<u64>,
     /// The number of exports that have led to this record. It tells a later export from an earlier one.
     pub export_count: u64,
+    /// The latest import had no file and a `min_height` of 0, which is the likeliest wrong one after a loss.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_declared_unused: bool,
 }
 
 impl Header {
@@ -94,6 +97,7 @@ impl SignedState {
             min_height: self.header.min_height.max(other.header.min_height),
             pruned_height: self.header.pruned_height.max(other.header.pruned_height),
             export_count: self.header.export_count.max(other.header.export_count),
+            ..self.header
         };
         other.entries.into_values().for_each(|entry| self.add_entry(entry));
     }

@@ -125,6 +125,7 @@ fn import_state(
     if !is_active {
         state.merge_state(Migration::search_records(paths).0.retire_other_files()?);
     }
+    state.header.is_declared_unused = imported.is_none() && min_height == Some(0);
     match imported {
         Some((path, mut interchange)) => {
             state.merge_state(interchange.build_state());
@@ -148,6 +149,7 @@ fn import_state(
         record_file.database.quarantine_file().with_context(|| paths.describe_failure())?;
     }
     record_file.store_state(&state, true).with_context(|| paths.describe_failure())?;
+    paths.override_boot_marker(&state);
     Ok(state)
 }
 

@@ -1,0 +1,140 @@
+//! A node that has lost a choice or a signature, while every peer that holds it is silent.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use rustix::process::Signal;
+use witness_client::types::PostedHeader;
+
+use crate::signer::try_publish;
+use crate::signing_records::{replace_with_empty_record, sign_block};
+use crate::support::peer::TestPeer;
+use crate::support::*;
+
+/// Publishes `blocks`, and then writes the earlier bytes into the same inodes, as the restore of a snapshot does.
+async fn publish_and_restore_snapshot(blocks: &[Block]) -> TestNode {
+    let mut node = Network::start_line(1).await.nodes.remove(0);
+    let paths = [list_files(&node.directory), list_files(&node.get_data_directory())].concat();
+    let snapshot =
+        Vec::from_iter(paths.into_iter().filter_map(|it| Some((fs::read(&it).ok()?, it))));
+    for block in blocks {
+        node.publish_witness(block).await.unwrap();
+    }
+    node.kill().await;
+    fs::remove_dir_all(node.get_data_directory().join("bodies")).unwrap();
+    snapshot.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    node
+}
+
+/// Has the effect of a reboot on the key that has signed `block` last. No other test may sign that block.
+pub fn remove_boot_marker(block: &Block) {
+    let root = block.sign(&get_producer_key()).0.commitment.witness_root.to_string();
+    let mut paths = list_files(Path::new("/dev/shm"));
+    paths.retain(|path| {
+        path.to_string_lossy().starts_with("/dev/shm/witness-relay-")
+            && fs::read_to_string(path).is_ok_and(|content| content.contains(&root))
+    });
+    assert_eq!(paths.len(), 1, "paths is {paths:?}");
+    fs::remove_file(&paths[0]).unwrap();
+}
+
+#[tokio::test]
+async fn restored_snapshot_signs_no_block_again_and_signs_the_next() {
+    let blocks = [2, 3, 1].map(|height| Block::generate(height, 10));
+    let mut node = publish_and_restore_snapshot(&blocks).await;
+    for _ in 0..2 {
+        node.start_ready().await;
+        for (block, code) in
+            blocks.iter().zip(["height_closed", "height_closed", "witness_conflict"])
+        {
+            assert_eq!(try_publish(&node, &block.with_other_witness()).await.1, code);
+        }
+        node.publish_witness(&Block::generate(4, 10)).await.unwrap();
+        node.kill().await;
+    }
+}
+
+/// An expected failure: the inputs equal those of a restart that precedes the first publish.
+#[tokio::test]
+#[should_panic(expected = "the key has signed a second witness")]
+async fn restored_snapshot_signs_no_block_again_after_a_reboot() {
+    let block =
+        Block { witness: rand::random::<[u8; 16]>().to_vec().into(), ..Block::generate(1, 0) };
+    let mut node = publish_and_restore_snapshot(std::slice::from_ref(&block)).await;
+    remove_boot_marker(&block);
+    node.start_ready().await;
+    let (status, ..) = try_publish(&node, &block.with_other_witness()).await;
+    assert_ne!(status, 200, "the key has signed a second witness");
+}
+
+/// An expected failure: the inputs equal those of a key that has never signed.
+#[tokio::test]
+#[should_panic(expected = "the key has signed a second witness")]
+async fn key_signs_no_block_again_after_an_import_with_too_low_a_height() {
+    let (mut node, block) = sign_block(None).await;
+    fs::remove_dir_all(node.get_data_directory()).unwrap();
+    replace_with_empty_record(&node);
+    node.start_ready().await;
+    let (status, ..) = try_publish(&node, &block.with_other_witness()).await;
+    assert_ne!(status, 200, "the key has signed a second witness");
+}
+
+/// Node 1 delivers a block of node 0, and loses its store. Node 0 is then paused, and the producer
+/// sends another witness. The `ready_count` other peers of node 1 have missed the first one.
+async fn assert_no_second_witness(ready_count: usize) {
+    let (mut network, block) = (Network::create(2 + ready_count), Block::generate(1, 10));
+    (0..2 + ready_count).filter(|it| *it != 1).for_each(|peer| network.link_nodes(1, peer));
+    let equivocator = TestPeer::create_admitted(&mut network[2]);
+    network.start_all().await;
+    network.nodes[2..].iter().for_each(|node| node.send_signal(Signal::STOP));
+    network[1].kill().await;
+    network[1].start_ready().await;
+    network[0].publish_witness(&block).await.unwrap();
+    network[1].assert_delivers(&block).await;
+    network[1].kill().await;
+    network[0].send_signal(Signal::STOP);
+    network.nodes[2..].iter().for_each(|node| node.send_signal(Signal::CONT));
+
+    let other_side = block.with_other_witness();
+    let (announcement, chunks) = other_side.sign(&get_producer_key());
+    let mut connection = equivocator.join_node(&network[2]).await;
+    connection.send_announcement(&announcement).await;
+    connection.serve_chunks(&announcement, chunks.iter().map(|it| it.to_raw()).collect()).await;
+    network[2].assert_delivers(&other_side).await;
+
+    fs::remove_dir_all(network[1].get_data_directory()).unwrap();
+    network[1].start().await;
+    let headers = vec![PostedHeader::new(block.get_header(), None)];
+    network[1].client.put_chain_with_headers(build_view(0, None), headers).await.unwrap();
+    let result = network[1].read_witness(&block, Duration::from_secs(10)).await;
+    network[0].send_signal(Signal::CONT);
+    assert!(result.is_err(), "the node has delivered a second witness");
+}
+
+#[tokio::test]
+async fn wiped_node_delivers_no_second_witness_while_half_of_its_peers_are_silent() {
+    assert_no_second_witness(1).await;
+}
+
+/// An expected failure: the inputs equal those of a node that has missed the block.
+#[tokio::test]
+#[should_panic(expected = "the node has delivered a second witness")]
+async fn wiped_node_delivers_no_second_witness_that_most_of_its_peers_have_missed() {
+    assert_no_second_witness(2).await;
+}
+
+#[tokio::test]
+async fn restored_network_continues_while_one_node_is_down() {
+    let (mut network, block) = (Network::create_managed(6, &["eu"]), Block::generate(1, 10));
+    network.start_all().await;
+    for node in &mut network.nodes {
+        node.stop().await;
+        fs::remove_dir_all(node.get_data_directory()).unwrap();
+    }
+    let running = &mut network.nodes[..5];
+    join_all(running.iter_mut().map(TestNode::start_ready)).await;
+    running[0].publish_witness(&block).await.unwrap();
+    join_all(running.iter().map(|node| node.assert_delivers(&block))).await;
+}
