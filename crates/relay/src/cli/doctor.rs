@@ -39,11 +39,9 @@ pub fn run_doctor(arguments: DoctorArguments) -> Result<()> {
     // A write to a frozen disk never returns.
     runtime.shutdown_background();
     let report = report?;
-    let output =
-        print_line(if arguments.json { format_json(&report)? } else { format_report(&report) });
-    // A closed pipe must not turn these verdicts into success.
+    print_line(if arguments.json { format_json(&report)? } else { format_report(&report) })?;
     match report.verdict {
-        Verdict::Fit => output,
+        Verdict::Fit => Ok(()),
         Verdict::Incomplete => Err(VerdictError::Incomplete.into()),
         Verdict::Unfit => Err(VerdictError::Unfit.into()),
     }

@@ -117,10 +117,6 @@ pub fn run_command_line() -> ExitCode {
     let matches = ignore_empty_variables(Command::command()).get_matches();
     let command = Command::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     let Err(error) = run_command(command) else { return ExitCode::SUCCESS };
-    // A reader such as `head` has seen enough.
-    if error.downcast_ref::<io::Error>().is_some_and(|e| e.kind() == io::ErrorKind::BrokenPipe) {
-        return ExitCode::SUCCESS;
-    }
     if tracing::enabled!(tracing::Level::ERROR) {
         // A direct write would keep a failed node from exiting while nobody reads its log.
         tracing::error!("{error:#}");
@@ -166,7 +162,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Command::command(), "witness-relay", &mut script);
-            Ok(io::stdout().write_all(&script)?)
+            output::ignore_closed_pipe(io::stdout().write_all(&script).map_err(Into::into))
         }
     }
 }

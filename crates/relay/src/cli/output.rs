@@ -7,9 +7,18 @@ use anyhow::Result;
 use comfy_table::{Table, presets};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 
-/// Like `println!`, but a closed pipe is an error and not a panic.
+/// Like `println!`, but without a panic.
 pub fn print_line(text: impl Display) -> Result<()> {
-    Ok(writeln!(io::stdout(), "{text}")?)
+    ignore_closed_pipe(writeln!(io::stdout(), "{text}").map_err(Into::into))
+}
+
+/// For the `result` of a write to standard output. A reader such as `head` has seen enough, and the
+/// command must still reach its own result.
+pub fn ignore_closed_pipe(result: Result<()>) -> Result<()> {
+    result.or_else(|error| match error.downcast_ref().map(io::Error::kind) {
+        Some(io::ErrorKind::BrokenPipe) => Ok(()),
+        _ => Err(error),
+    })
 }
 
 /// The bar draws on standard error, and only if that is a terminal.

@@ -290,8 +290,10 @@ async fn run_flow(
                 }
             }
             let Some(sent_at) = send_times.pop_front() else { return Some(()) };
-            flow.receive_reply().await?;
-            if flow.is_idle {
+            let received_len = flow.receive_reply().await?;
+            if check == Check::Downlink && flow.is_idle && received_len < len {
+                return None;
+            } else if flow.is_idle {
                 round.byte_count.fetch_add(len.into(), Relaxed);
             } else {
                 round.is_stopped.store(true, Relaxed);
@@ -316,12 +318,14 @@ impl Flow {
         timeout(REPLY_TIMEOUT, self.session.send_message(message)).await.ok()?.ok()
     }
 
-    async fn receive_reply(&mut self) -> Option<()> {
-        self.is_idle = match timeout(REPLY_TIMEOUT, self.session.receive_message()).await.ok()? {
-            Ok(Message::Padding { .. }) => true,
-            Ok(Message::PaddingRefusal(PaddingRefusal { is_final: false })) => false,
+    /// Returns the length of the reply's padding.
+    async fn receive_reply(&mut self) -> Option<u32> {
+        let len = match timeout(REPLY_TIMEOUT, self.session.receive_message()).await.ok()? {
+            Ok(Message::Padding { len }) => Some(len),
+            Ok(Message::PaddingRefusal(PaddingRefusal { is_final: false })) => None,
             _ => return None,
         };
-        Some(())
+        self.is_idle = len.is_some();
+        Some(len.unwrap_or(0))
     }
 }

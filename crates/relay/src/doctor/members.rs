@@ -190,8 +190,17 @@ impl Survey {
         if total_count == 0 {
             return Check::Members.build_finding(Skipped, self.explain_missing_answers());
         }
-        let fix = "check that they run, and this host's outbound firewall, routes and DNS";
-        match evaluate_unusable_share(unreachable_count, total_count) {
+        // Without any answer, the node has not joined yet, and every other network check is skipped.
+        let refusing =
+            self.errors.get(&ProbeError::NotAdmitted).filter(|_| !self.answers.is_empty());
+        let refused_count = refusing.map_or(0, Vec::len);
+        let mut fix =
+            "check that they run, and this host's outbound firewall, routes and DNS".to_owned();
+        if let Some(addresses) = refusing.filter(|_| refused_count > unreachable_count) {
+            fix =
+                format!("{refused_count} refuse it; {}: {}", addresses[0], ProbeError::NotAdmitted);
+        }
+        match evaluate_unusable_share(unreachable_count + refused_count, total_count) {
             Passed => Check::Members.build_finding(Passed, message),
             outcome => Check::Members.build_finding(outcome, format!("{message}: {fix}")),
         }
@@ -272,6 +281,11 @@ impl Survey {
             member,
             source.as_deref().unwrap_or("an undisclosed address"),
         );
-        Ok(Check::Identity.build_finding(Failed, message))
+        // Most members of a large roster have a connection with neither process.
+        let connected_count =
+            self.answers.iter().filter(|it| it.reply.connection.is_some()).count();
+        let is_corroborated = sources.len() >= self.answers.len().min(2)
+            && evaluate_unusable_share(sources.len(), connected_count) != Passed;
+        Ok(Check::Identity.build_finding(if is_corroborated { Failed } else { Warning }, message))
     }
 }

@@ -49,6 +49,20 @@ fn prints_version_and_completions() {
 }
 
 #[test]
+fn closed_standard_output_does_not_change_the_exit_code() {
+    let directory = tempfile::tempdir().unwrap();
+    expect_success(&mut build_command(&directory, "init --chain-id c"));
+    // The node has no peer, which is a warning.
+    for (arguments, expected) in
+        [("config check", 0), ("config check --strict", 1), ("completions bash", 0)]
+    {
+        let (_, writer) = std::io::pipe().unwrap();
+        let output = build_command(&directory, arguments).stdout(writer).output().unwrap();
+        assert_eq!(output.status.code(), Some(expected), "{arguments}");
+    }
+}
+
+#[test]
 fn exit_code_distinguishes_usage_local_failure_and_unreachable_relay() {
     let directory = tempfile::tempdir().unwrap();
     expect_failure(&mut build_command(&directory, "get 1 abcd"), 2, "64 hexadecimal digits");

@@ -15,6 +15,7 @@ mod disk_faults;
 mod disk_quotas;
 mod disk_reads;
 mod disk_share;
+mod doctor_members;
 mod durability;
 mod embedding;
 mod floods;
