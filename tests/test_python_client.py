@@ -59,6 +59,17 @@ def test_any_timeout_reads_a_witness_that_the_relay_has(
         assert connection.read_witness(1, header["block_hash"], timeout_s).data == b"first"
 
 
+def test_final_roots_displace_no_unfinalized_one(client: ModuleType) -> None:
+    module = importlib.import_module("witness_relay.state")
+    state, open_height = module.State(), 500_000
+    turns = [turn | {"version": 1} for turn in build_schedule("11" * 32)["turns"]]
+    state.merge_view({"epoch": 0, "turns": turns, "finalized_height": open_height - 1}, [])
+    for height in (open_height, *range(2 * module.BLOCK_COUNT_MAX)):
+        state.set_root((height, "hash"), "producer", "root")
+    assert ((open_height, "hash"), "producer") in state.roots
+    assert len(state.roots) < module.BLOCK_COUNT_MAX + module.EXCESS_COUNT_MAX
+
+
 @pytest.mark.parametrize("address", ["relay", "relay:", "relay:port", "relay:65536", "relay:1/v1"])
 def test_invalid_address_is_refused(client: ModuleType, address: str) -> None:
     with pytest.raises(ValueError, match="is not HOST:PORT"):
