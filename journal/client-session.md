@@ -40,7 +40,7 @@ Only the validator knows its branch, so now it says so, with an epoch.
 
 - Each schedule change uploads the whole view: about 200 KB with three days of three-minute turns.
 - A request that gets no answer for 2 s is sent again on another connection, as only the probe was before. Every such request is idempotent, but after a network fault
-  a copy can arrive after a later correction of the same verdict or header. A request that had timed out always could.
+  a copy can arrive after a later correction of the same verdict or header. A request that had timed out always could. [Bug 363](bugs/bug-363-late-request-undid-a-correction.md) ended that.
 - The session stores nothing, so the roots protect a restarted validator only if it has persisted them.
 - `witness-testnet` uses the session for everything but reads and verdicts, so it no longer runs a relay before 0.5.0. Its reads resend no roots, which would hide faults of catch-up.
 

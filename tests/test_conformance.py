@@ -743,7 +743,7 @@ def test_synchronize_reports_a_rejected_roster_once(network: Network, connect: C
     relay.kill()
     assert get_error(session.try_call("put_roster", 0.05, roster=roster)) == (None, True)
     relay.start()
-    assert get_error(session.try_call("synchronize")) == ("roster_conflict", False)
+    assert not wait_for_error(session, "roster_conflict", "synchronize")["retryable"]
     session.call("synchronize")
 
 

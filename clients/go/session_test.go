@@ -180,7 +180,7 @@ func TestFinalRootsDisplaceNoUnfinalizedOne(t *testing.T) {
 	state, block := newState(), Block{Height: 1 << 20}
 	state.view.FinalizedHeight = block.Height - 1
 	state.setRoot(rootKey{block: block}, Hash{1})
-	for height := range uint64(2 * blockCountMax) {
+	for height := range uint64(blockCountMax + excessCountMax) {
 		state.setRoot(rootKey{block: Block{Height: height}}, Hash{1})
 	}
 	if state.findRoot(block, PublicKey{}) == (Hash{}) {
