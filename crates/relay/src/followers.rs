@@ -9,7 +9,7 @@ use crate::engine_handle::RelayNode;
 
 const MANUAL: &str = "docs/followers.md";
 
-/// Fails unless `roster`, with which a node with `network.upstream_peers` first starts, names it a gateway.
+/// Fails unless `roster` names a node with `network.upstream_peers` a gateway.
 pub fn check_gateway(identity: &PublicKey, roster: Option<&Roster>) -> Result<()> {
     let Some(roster) = roster else {
         bail!("network.upstream_peers needs the follower group's network.roster_file: see {MANUAL}")

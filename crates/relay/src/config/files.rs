@@ -30,9 +30,9 @@ pub struct ConfigFiles {
 impl ConfigFiles {
     /// Fails if the roster file cannot be applied to the `stored` rosters.
     pub(crate) fn check_roster(&self, stored: &StoredRosters) -> Result<()> {
-        // A gateway that its group has since removed still starts, with a warning.
-        if self.has_upstream_peers && !stored.get_latest().is_some_and(|it| it.is_follower_group())
-        {
+        // Any roster of the group suffices, with a warning: a later one may name this node a gateway.
+        let mut rosters = self.roster.iter().chain(stored.get_latest().map(|it| &**it));
+        if self.has_upstream_peers && !rosters.any(Roster::is_follower_group) {
             check_gateway(&self.identity_key.get_public_key(), self.roster.as_ref())?;
         }
         let Some(roster) = self.roster.clone().map(Into::into) else { return Ok(()) };

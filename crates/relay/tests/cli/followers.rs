@@ -57,6 +57,12 @@ fn gateway_needs_its_roster_entry_and_its_upstream_peers() {
         assert!(!expect_success(&mut check(name)).contains("docs/followers.md"));
     }
     swap("gateway1/config.toml", "follower1/config.toml");
-    expect_failure(&mut check("follower1"), 1, "with gateway = true");
+    // That is also the state of a follower that a later roster has promoted, after a loss of its data.
+    assert!(expect_success(&mut check("follower1")).contains("with gateway = true"));
     assert!(expect_success(&mut check("gateway1")).contains("network.upstream_peers is empty"));
+
+    let roster_file = directory.path().join("group/follower1/roster.toml");
+    let roster = fs::read_to_string(&roster_file).unwrap();
+    fs::write(roster_file, roster.replace("gateway = true", "")).unwrap();
+    expect_failure(&mut check("follower1"), 1, "with gateway = true");
 }
