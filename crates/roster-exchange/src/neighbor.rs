@@ -2,7 +2,7 @@
 
 use witness_peers::{Roster, Rosters, WitnessLimitMap};
 use witness_primitives::TokenBucket;
-use witness_wire::{RosterOffer, WitnessLimit};
+use witness_wire::{ReplacedLimit, RosterOffer, WitnessLimit};
 
 use crate::authorities::build_digest;
 use crate::limits::*;
@@ -13,6 +13,8 @@ pub(crate) struct Neighbor {
     pub offers: Vec<RosterOffer>,
     pub limits: Option<WitnessLimitMap>,
     pub sent_limits: Vec<WitnessLimit>,
+    pub replaced_limit: Option<ReplacedLimit>,
+    pub sent_replaced_limit: Option<ReplacedLimit>,
     /// This node's rosters have changed since its last status.
     pub needs_status: bool,
     pub sent_statuses: TokenBucket<STATUS_BURST_BYTES, STATUS_BYTES_PER_S>,

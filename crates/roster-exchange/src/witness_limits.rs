@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use witness_peers::{PENDING_ROSTERS_MAX, WITNESS_MIB_MAX, WitnessLimitMap};
+use witness_peers::{PENDING_ROSTERS_MAX, ReplacedLimit, WITNESS_MIB_MAX, WitnessLimitMap};
 use witness_primitives::MIB;
 use witness_wire::WitnessLimit;
 
@@ -69,4 +69,27 @@ pub(crate) fn find_quorum_limit(
     let mut limits: Vec<_> = reports.iter().map(|it| it.and_then(find_highest)).collect();
     limits.sort_unstable();
     limits.into_iter().rev().nth(quorum_size - 1).flatten().unwrap_or(0)
+}
+
+pub(crate) fn encode_replaced_limit(limit: ReplacedLimit) -> witness_wire::ReplacedLimit {
+    let ReplacedLimit { witness_len_max, last_height } = limit;
+    witness_wire::ReplacedLimit { witness_len_max, last_height: last_height.unwrap_or(u64::MAX) }
+}
+
+/// Returns the highest limit that `quorum_size` of `reports` reach, up to the height that they reach with it.
+pub(crate) fn find_quorum_replaced_limit(
+    reports: &[witness_wire::ReplacedLimit],
+    quorum_size: usize,
+) -> Option<ReplacedLimit> {
+    let select_value = |mut values: Vec<u64>| {
+        values.sort_unstable();
+        values.into_iter().rev().nth(quorum_size - 1)
+    };
+    let limit = select_value(reports.iter().map(|it| it.witness_len_max).collect())?;
+    let supporters = reports.iter().filter(|it| it.witness_len_max >= limit);
+    let last_height = select_value(supporters.map(|it| it.last_height).collect())?;
+    Some(ReplacedLimit {
+        witness_len_max: limit.min(WITNESS_MIB_MAX * MIB),
+        last_height: Some(last_height).filter(|height| *height < u64::MAX),
+    })
 }

@@ -18,6 +18,8 @@ pub enum RosterMessage {
     Addresses(Vec<AddressAnnouncement>),
     /// The witness limits of the sender's rosters, for a peer that may have no roster.
     Limits(Vec<WitnessLimit>),
+    /// For a peer that may never have had the roster with that limit.
+    ReplacedLimit(ReplacedLimit),
 }
 
 impl Field for RosterMessage {
@@ -32,6 +34,7 @@ impl Field for RosterMessage {
             Self::Page(page) => encode_tagged(2, page, output),
             Self::Addresses(announcements) => encode_tagged(3, announcements, output),
             Self::Limits(limits) => encode_tagged(4, limits, output),
+            Self::ReplacedLimit(limit) => encode_tagged(5, limit, output),
         }
     }
 
@@ -42,6 +45,7 @@ impl Field for RosterMessage {
             2 => Field::decode_field(input).map(Self::Page),
             3 => Field::decode_field(input).map(Self::Addresses),
             4 => Field::decode_field(input).map(Self::Limits),
+            5 => Field::decode_field(input).map(Self::ReplacedLimit),
             _ => Err(DecodeError::UnknownVersion),
         }
     }
@@ -137,6 +141,16 @@ pub struct WitnessLimit {
 }
 
 impl_field!(WitnessLimit { first_height, witness_len_max });
+
+/// A limit on `witness_len` that a roster has lowered, and which earlier witnesses may reach.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReplacedLimit {
+    /// `u64::MAX` until the sender has seen a witness that is newer than that roster.
+    pub last_height: u64,
+    pub witness_len_max: u64,
+}
+
+impl_field!(ReplacedLimit { last_height, witness_len_max });
 
 fn encode_payload(field: &impl Field) -> Bytes {
     let mut output = bytes::BytesMut::new();

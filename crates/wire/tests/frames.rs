@@ -270,6 +270,9 @@ fn generate_roster_message() -> impl Strategy<Value = RosterMessage> {
             0..3
         )
         .prop_map(RosterMessage::Limits),
+        any::<(u64, u64)>().prop_map(|(last_height, witness_len_max)| {
+            RosterMessage::ReplacedLimit(ReplacedLimit { last_height, witness_len_max })
+        }),
     ]
 }
 

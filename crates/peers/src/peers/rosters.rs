@@ -79,6 +79,21 @@ impl Peers {
         }
     }
 
+    /// Admits earlier witnesses up to `limit` too, until the next call.
+    pub fn set_inferred_replaced_limit(&mut self, limit: Option<ReplacedLimit>) {
+        if self.rosters.set_inferred_replaced_limit(limit) {
+            self.outputs.push_back(Output::RosterChanged);
+        }
+    }
+
+    /// Admits earlier witnesses up to `limit` too, and stores that.
+    pub fn raise_replaced_limit(&mut self, limit: ReplacedLimit) {
+        if self.rosters.raise_replaced_limit(limit) {
+            self.outputs.push_back(Output::Persist(self.rosters.get_stored().clone()));
+            self.outputs.push_back(Output::RosterChanged);
+        }
+    }
+
     pub fn store_addresses(&mut self, addresses: StoredAddresses) {
         if self.rosters.set_stored_addresses(addresses) {
             self.outputs.push_back(Output::Persist(self.rosters.get_stored().clone()));

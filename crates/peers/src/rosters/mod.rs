@@ -34,10 +34,10 @@ fn is_predecessor(older: &Roster, newer: &Roster) -> bool {
 /// A limit that a roster has lowered. The chain may have passed the roster's `effective_height`
 /// before the roster was issued, so the blocks until then may have larger witnesses.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-struct ReplacedLimit {
-    witness_len_max: u64,
+pub struct ReplacedLimit {
+    pub witness_len_max: u64,
     /// The height of the first live witness after the roster arrived. `None` until there is one.
-    last_height: Option<u64>,
+    pub last_height: Option<u64>,
 }
 
 /// Everything that decides which roster applies. It survives a restart.
@@ -207,6 +207,8 @@ pub struct Rosters {
     reported_limits: WitnessLimitMap,
     /// What chosen peers report, by the first height of each of `list_uncertain_heights`.
     inferred_limits: WitnessLimitMap,
+    /// What peers report of a roster that this node may never have had.
+    inferred_replaced_limit: Option<ReplacedLimit>,
 }
 
 impl Rosters {
@@ -219,6 +221,7 @@ impl Rosters {
             finalized_height: None,
             reported_limits: WitnessLimitMap::new(),
             inferred_limits: WitnessLimitMap::new(),
+            inferred_replaced_limit: None,
         }
     }
 

@@ -4,8 +4,18 @@ use std::ops::Range;
 
 use witness_primitives::MIB;
 
-use super::{Rosters, WitnessLimitMap};
+use super::{ReplacedLimit, Rosters, WitnessLimitMap};
 use crate::limits::WITNESS_MIB_MAX;
+
+impl ReplacedLimit {
+    /// Returns the lowest limit that covers both.
+    fn merge_limit(self, other: Self) -> Self {
+        Self {
+            witness_len_max: self.witness_len_max.max(other.witness_len_max),
+            last_height: self.last_height.zip(other.last_height).map(|(a, b)| a.max(b)),
+        }
+    }
+}
 
 impl Rosters {
     /// Returns true if `limits` differ from the earlier report.
@@ -52,6 +62,27 @@ impl Rosters {
         limit.map(|it| it.last_height = Some(last_height)).is_some()
     }
 
+    /// Returns true if `limit` differs from the earlier one.
+    pub(crate) fn set_inferred_replaced_limit(&mut self, limit: Option<ReplacedLimit>) -> bool {
+        std::mem::replace(&mut self.inferred_replaced_limit, limit) != limit
+    }
+
+    /// Returns true if `limit` has raised or extended the stored one.
+    pub(crate) fn raise_replaced_limit(&mut self, limit: ReplacedLimit) -> bool {
+        let merged = self.stored.replaced_limit.map_or(limit, |it| it.merge_limit(limit));
+        self.stored.replaced_limit.replace(merged) != Some(merged)
+    }
+
+    pub fn get_stored_replaced_limit(&self) -> Option<ReplacedLimit> {
+        self.stored.replaced_limit
+    }
+
+    /// Returns [`Self::get_stored_replaced_limit`], raised to what peers report.
+    pub fn get_replaced_limit(&self) -> Option<ReplacedLimit> {
+        let limits = self.stored.replaced_limit.into_iter().chain(self.inferred_replaced_limit);
+        limits.reduce(ReplacedLimit::merge_limit)
+    }
+
     /// Returns the limit on `witness_len` for a block at `height`.
     pub fn get_max_witness_len(&self, height: u64) -> u64 {
         let reported = self.reported_limits.range(..=height).next_back();
@@ -61,7 +92,7 @@ impl Rosters {
     /// Returns the limit on the `witness_len` of others' blocks. A report never lowers it: a roster
     /// without an `effective_height` also covers the heights of witnesses that preceded it.
     pub fn get_max_received_len(&self, height: u64) -> u64 {
-        let replaced_limit = (self.stored.replaced_limit)
+        let replaced_limit = (self.get_replaced_limit())
             .filter(|it| it.last_height.is_none_or(|last_height| height <= last_height))
             .map_or(0, |it| it.witness_len_max);
         self.get_max_witness_len(height).max(self.get_own_limit(height)).max(replaced_limit)
@@ -69,7 +100,7 @@ impl Rosters {
 
     /// Returns the limits on the `witness_len` of others' blocks.
     pub fn list_received_limits(&self) -> WitnessLimitMap {
-        let end_height = self.stored.replaced_limit.and_then(|it| it.last_height?.checked_add(1));
+        let end_height = self.get_replaced_limit().and_then(|it| it.last_height?.checked_add(1));
         let heights = self.list_witness_limits().into_keys().chain(end_height);
         heights.map(|height| (height, self.get_max_received_len(height))).collect()
     }

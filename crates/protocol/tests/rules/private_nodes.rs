@@ -202,6 +202,76 @@ fn roster_without_an_effective_height_limits_the_blocks_after_the_next_live_one(
     }
 }
 
+/// While `absent_node` is down, a block of 4 MiB is followed by a roster that lowers the limit to
+/// 2 MiB at every height. That is also the limit of each configuration.
+fn lower_limit_after_large_block(absent_node: usize) -> (Network, Block) {
+    let mut network = start_with_limit(4, |_| {});
+    network.crash_node(absent_node);
+    let block = Block::new(PRODUCER, 3, 4 * MIB);
+    network.assert_on_time(&block);
+    let roster = Roster::clone(&Network::build_roster(3, 0..PRIVATE));
+    let roster = Arc::new(Roster { max_witness_mib: Some(2), ..roster });
+    for member in 0..PRIVATE {
+        network.hosts[member].config.roster = Some(roster.clone());
+        if member != absent_node {
+            network.call_node(member, |core, now| core.update_roster(now, roster.clone())).unwrap();
+        }
+    }
+    (network, block)
+}
+
+#[track_caller]
+fn assert_delivered_after_wipe(network: &mut Network, node: usize, block: &Block) {
+    network.crash_node(node);
+    network.hosts[node].wipe_disk();
+    network.restart_node(node);
+    network.submit_header(node, block);
+    network.demand_witness(node, block);
+    network.advance_time(5000);
+    assert!(network.is_delivered(node, block), "node {node} lacks the older block");
+    assert_eq!(network.get_node(node).get_max_witness_len(9), 2 * MIB as u64);
+}
+
+#[test]
+fn node_that_never_had_a_replaced_limit_takes_it_from_its_peers_for_older_blocks() {
+    for (node, has_later_block) in [(3, false), (3, true), (PRIVATE, false), (PRIVATE, true)] {
+        let (mut network, block) = lower_limit_after_large_block(node);
+        if has_later_block {
+            network.assert_on_time(&Block::new(PRODUCER, 4, MIB));
+        }
+        assert_delivered_after_wipe(&mut network, node, &block);
+        network.assert_on_time(&Block::new(PRODUCER, 5, MIB));
+        let oversize = Block::new(PRODUCER, 6, 4 * MIB);
+        network.inject_message(SENTRIES[0], node, &oversize.build_announce());
+        network.advance_time(100);
+        assert_eq!(network.get_accepted(node, &oversize), None);
+    }
+}
+
+#[test]
+fn replaced_limit_survives_the_replacement_of_every_disk() {
+    let (mut network, block) = lower_limit_after_large_block(PRIVATE);
+    network.assert_on_time(&Block::new(PRODUCER, 4, MIB));
+    (0..=PRIVATE).for_each(|node| assert_delivered_after_wipe(&mut network, node, &block));
+}
+
+#[test]
+fn one_peer_cannot_raise_the_replaced_limit_of_a_member_or_beyond_a_private_nodes_memory() {
+    let mut network = start_with_limit(2, |it| {
+        it.hosts[PRIVATE].config.memory_cache_bytes = 3 * MIB as u64;
+    });
+    let limit = wire::ReplacedLimit { last_height: 100, witness_len_max: 1 << 30 };
+    let message = wire::Message::Roster(Box::new(wire::RosterMessage::ReplacedLimit(limit)));
+    let oversize = Block::new(PRODUCER, 3, 4 * MIB);
+    for node in [3, PRIVATE] {
+        network.inject_message(SENTRIES[0], node, &message);
+        network.advance_time(2000);
+        network.inject_message(SENTRIES[0], node, &oversize.build_announce());
+        network.advance_time(100);
+        assert_eq!(network.get_accepted(node, &oversize), None);
+    }
+}
+
 /// The private producer publishes 12 MiB every 2 s at 200 Mbit/s, and is cut off for the first 9 s.
 /// Returns the ms from its return until every public node has each of those five witnesses.
 fn measure_backlog_delays_ms(memory_cache_mib: u64, has_sentry_readers: bool) -> [u64; 5] {

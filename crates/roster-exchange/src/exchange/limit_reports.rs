@@ -2,15 +2,21 @@
 
 use std::ops::Range;
 
-use witness_peers::{PeerRole, Peers};
+use witness_peers::{PeerRole, Peers, ReplacedLimit};
 use witness_primitives::PeerKey;
 use witness_wire::RosterMessage;
 
 use super::RosterExchange;
-use crate::witness_limits::{cap_limits, encode_limits, find_quorum_limit, merge_limits};
+use crate::neighbor::Neighbor;
+use crate::witness_limits::*;
 
 /// The number of peers that must report a limit, so that one faulty peer cannot raise it.
 const LIMIT_QUORUM_MIN: usize = 2;
+
+/// A stored limit is permanent and is reported to peers, so unconnected targets count too.
+fn compute_storing_quorum_size(peers: &Peers) -> usize {
+    (peers.count_targets() / 2 + 1).max(LIMIT_QUORUM_MIN)
+}
 
 impl RosterExchange {
     /// Sends the rosters' witness limits, if they are new, to a peer that may have no roster, or may
@@ -30,6 +36,16 @@ impl RosterExchange {
             if std::mem::replace(&mut self.neighbors[peer].sent_limits, limits.clone()) != limits {
                 self.messages.push_back((peer, RosterMessage::Limits(limits)));
             }
+        }
+        let limit = match peers.get_role(peer) {
+            PeerRole::Private => rosters.get_replaced_limit(),
+            PeerRole::Observer => None,
+            _ => rosters.get_stored_replaced_limit(),
+        };
+        if let Some(limit) = limit.map(encode_replaced_limit)
+            && self.neighbors[peer].sent_replaced_limit.replace(limit) != Some(limit)
+        {
+            self.messages.push_back((peer, RosterMessage::ReplacedLimit(limit)));
         }
     }
 
@@ -64,18 +80,47 @@ impl RosterExchange {
         }
     }
 
+    /// Lists the connected peers that this node has chosen. Faulty nodes can be the majority of the others.
+    fn list_chosen_neighbors(&self, peers: &Peers) -> Vec<&Neighbor> {
+        (self.neighbors.iter())
+            .filter(|(peer, it)| it.has_status() && peers.is_target(&peers.get_identity(*peer)))
+            .map(|(_, it)| it)
+            .collect()
+    }
+
+    /// Takes the limit that a roster has lowered from the chosen peers, with the quorums of
+    /// [`Self::apply_reported_limits`] and [`Self::infer_missed_limits`].
+    pub(super) fn infer_replaced_limit(&self, peers: &mut Peers) {
+        let chosen = self.list_chosen_neighbors(peers);
+        let reports = Vec::from_iter(chosen.iter().filter_map(|it| it.replaced_limit));
+        let find_limit = |quorum_size| find_quorum_replaced_limit(&reports, quorum_size);
+        let quorum_size_min = peers.count_targets().clamp(1, LIMIT_QUORUM_MIN);
+        if self.config.is_private && !chosen.is_empty() {
+            let len_max = find_limit(quorum_size_min).map_or(0, |it| it.witness_len_max);
+            let len_max = len_max.max(self.unconfirmed_len_max);
+            peers.set_inferred_replaced_limit(find_limit(1).map(|it| ReplacedLimit {
+                witness_len_max: it.witness_len_max.min(len_max),
+                ..it
+            }));
+        } else if chosen.len() >= quorum_size_min && peers.get_rosters().get_latest().is_some() {
+            peers.set_inferred_replaced_limit(find_limit(chosen.len() / 2 + 1));
+            // Without an end, a stored limit would be reopened after each live witness.
+            let limit = find_limit(compute_storing_quorum_size(peers));
+            if let Some(limit) = limit.filter(|it| it.last_height.is_some()) {
+                peers.raise_replaced_limit(limit);
+            }
+        }
+    }
+
     /// Takes the limits of rosters that this node may have missed from the peers that it has chosen.
-    /// Faulty nodes can be the majority of the others. With too few peers, the last result stays.
+    /// With too few peers, the last result stays.
     pub(super) fn infer_missed_limits(&self, peers: &mut Peers) {
         let rosters = peers.get_rosters();
         let uncertain_heights = rosters.list_uncertain_heights();
         let Some(latest) = rosters.get_latest().filter(|_| !uncertain_heights.is_empty()) else {
             return;
         };
-        let chosen: Vec<_> = (self.neighbors.iter())
-            .filter(|(peer, it)| it.has_status() && peers.is_target(&peers.get_identity(*peer)))
-            .map(|(_, it)| it)
-            .collect();
+        let chosen = self.list_chosen_neighbors(peers);
         // The first peer to connect does not decide alone, unless there is no second.
         if chosen.len() < latest.nodes.len().saturating_sub(1).clamp(1, LIMIT_QUORUM_MIN) {
             return;
@@ -96,8 +141,7 @@ impl RosterExchange {
             (heights.start, find_quorum_limit(&reports, heights, quorum_size))
         };
         let inferred_limits = uncertain_heights.into_iter().map(find_limit).collect();
-        // A stored limit is permanent and is reported to peers, so unconnected targets count too.
-        let quorum_size = (peers.count_targets() / 2 + 1).max(LIMIT_QUORUM_MIN);
+        let quorum_size = compute_storing_quorum_size(peers);
         let expired_limit = (rosters.iter_rosters().next())
             .filter(|oldest| oldest.effective_height > 0)
             .map(|oldest| find_quorum_limit(&reports, 0..oldest.effective_height, quorum_size));

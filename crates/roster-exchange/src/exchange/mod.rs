@@ -200,6 +200,7 @@ impl RosterExchange {
                 neighbor.limits = decode_limits(&limits);
                 self.apply_reported_limits(peers);
             }
+            RosterMessage::ReplacedLimit(limit) => neighbor.replaced_limit = Some(limit),
             RosterMessage::Request(request) => {
                 self.uploads.queue_request(peer, request);
                 self.send_pages(now, peers);
@@ -245,6 +246,7 @@ impl RosterExchange {
             self.check_previous_roster(peers);
         }
         self.infer_missed_limits(peers);
+        self.infer_replaced_limit(peers);
         self.apply_reported_limits(peers);
         if self.addresses.is_provisional() && self.is_latest_roster_confirmed(peers) {
             self.announce_own_address(peers);
