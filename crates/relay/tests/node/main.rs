@@ -4,6 +4,7 @@
 
 mod api;
 mod archive_files;
+mod archive_model;
 mod bans;
 mod black_holes;
 mod chain;
