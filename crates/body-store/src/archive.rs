@@ -10,7 +10,6 @@ use std::path::{Path, PathBuf};
 
 use witness_os::files::{get_parent_directory, sync_parent_directory};
 
-use crate::eviction::CacheError;
 use crate::reserve::Reserve;
 use crate::{BodyCache, Role};
 
@@ -62,7 +61,7 @@ impl BodyCache {
         }
         let space = (self.measure_space)(directory);
         if space.is_some_and(|it| it.available_bytes < missing_bytes + it.headroom_bytes) {
-            return Err(io::Error::other(CacheError::FullArchive));
+            return Err(io::ErrorKind::StorageFull.into());
         }
         reserve.grow(directory, target_len).inspect_err(|_| _ = reserve.shrink(previous_len))
     }

@@ -16,7 +16,7 @@ use crate::body_file::{BodyReader, append_announcement, get_file_len, write_body
 use crate::body_index::{Entry, Index};
 use crate::deletion::permit_deletion;
 use crate::disk_space::{DiskSpace, measure_space};
-use crate::eviction::FutileRounds;
+use crate::eviction::{CacheError, FutileRounds};
 use crate::own_space::DiskStatus;
 use crate::reserve::Reserve;
 use crate::{DeletionReason, Role};
@@ -273,7 +273,10 @@ impl BodyCache {
             Entry { sequence, id, witness_len, is_own, source: own_source.filter(|_| is_own) };
         self.evict_for_cap(&entry, &mut handle_eviction)?;
         if !is_own {
-            self.grow_store_reserve()?;
+            // Only a lack of space for the reserve is a reason to store no body.
+            if self.grow_store_reserve().is_err_and(|error| is_out_of_space(&error)) {
+                return Err(io::Error::other(CacheError::FullArchive));
+            }
         }
         let path = self.get_path(&entry);
         let partial_path = path.with_extension("partial");
@@ -290,6 +293,8 @@ impl BodyCache {
             let file = write_body(&partial_path, chunks, &can_wait)?;
             if let Some(announcement) = announcement {
                 append_announcement(&file, announcement)?;
+                // The reserve may be longer.
+                file.set_len(get_file_len(witness_len) + Announcement::ENCODED_LEN as u64)?;
             }
             // An archive fetches a body again that a crash has removed, but not one that it has damaged.
             if is_own || self.is_archive() {
@@ -307,7 +312,7 @@ impl BodyCache {
         let len = entry.get_disk_len();
         match self.write_with_eviction(id, len, is_own, handle_eviction, write_and_insert) {
             Err(error) if is_own && is_out_of_space(&error) => {
-                self.write_from_reserve(id, write_and_insert)
+                self.write_from_reserve(id, &partial_path, write_and_insert)
             }
             result => result,
         }

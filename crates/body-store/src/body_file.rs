@@ -32,14 +32,14 @@ pub(crate) fn get_file_len(witness_len: u64) -> u64 {
     witness_len.saturating_add(witness_len.div_ceil(CHUNK_LEN as u64) * PATH_ENTRY_LEN as u64)
 }
 
-/// Writes the whole witness `chunks` to a new file, and returns that file, not yet synced.
-/// While `can_wait`, the write pauses for commits.
+/// Writes the whole witness `chunks` to a new file, or into the blocks of a preallocated one, and returns
+/// that file, not yet synced. While `can_wait`, the write pauses for commits.
 pub fn write_body(
     path: &Path,
     chunks: &[VerifiedChunk],
     can_wait: &dyn Fn() -> bool,
 ) -> io::Result<File> {
-    let file = File::create(path)?;
+    let file = File::options().write(true).create(true).truncate(false).open(path)?;
     let full_count = chunks.partition_point(|chunk| chunk.get_bytes().len() == CHUNK_LEN);
     let (full_chunks, short_chunks) = chunks.split_at(full_count);
     // Direct I/O saves a copy into the page cache and the eviction of those pages. A file system

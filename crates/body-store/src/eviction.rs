@@ -179,7 +179,7 @@ impl BodyCache {
             0 => write(),
             _ => Err(ErrorKind::StorageFull.into()),
         };
-        let (mut result, mut rounds) = (try_write(), 0..EVICTION_ROUNDS_MAX);
+        let (mut result, mut round_count) = (try_write(), 0);
         // No other body may take the space that is freed for an own one.
         let _exclusive_guard;
         if is_own && result.as_ref().is_err_and(is_out_of_space) {
@@ -189,10 +189,15 @@ impl BodyCache {
         while result.as_ref().is_err_and(is_out_of_space) {
             if needs_sync {
                 self.sync_file_system();
-            } else if rounds.next().is_none()
-                || !self.free_space_after_failure(Some(id), len, &mut handle_eviction)
-            {
-                break;
+            } else {
+                let reserve_bytes = self.reserve.lock().get_len();
+                if round_count == EVICTION_ROUNDS_MAX
+                    || !self.free_space_after_failure(Some(id), len, &mut handle_eviction)
+                {
+                    break;
+                }
+                // A release of the reserve frees no inode, so it must not use up the evictions.
+                round_count += u32::from(self.reserve.lock().get_len() >= reserve_bytes);
             }
             (needs_sync, result) = (!needs_sync, try_write());
         }

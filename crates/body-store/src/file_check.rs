@@ -56,9 +56,9 @@ impl BodyQueue {
             return true;
         };
         let len = match fs::metadata(self.cache.get_path(&entry)) {
-            Ok(metadata) => metadata.len(),
+            Ok(metadata) if metadata.is_file() => metadata.len(),
             Err(error) if error.kind() == ErrorKind::NotFound => 0,
-            Err(_) => return true,
+            _ => return true,
         };
         let body_len = get_file_len(entry.witness_len);
         // A write may have replaced the file during the check.

@@ -6,6 +6,7 @@
 //! space, whatever limits that.
 
 use std::io::{self, ErrorKind};
+use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -93,18 +94,21 @@ impl BodyCache {
         Ok(reservation)
     }
 
-    /// Releases all of the reserve that no other body than `id` has claimed, and calls `write`. No
-    /// reservation or other body can take those bytes meanwhile.
+    /// Calls `write` with the blocks of the reserve at `partial_path`, where no other program can take them.
+    /// If another body than `id` has a claim, it releases the rest instead, which no other body can take.
     pub(crate) fn write_from_reserve(
         &self,
         id: CommitmentId,
+        partial_path: &Path,
         write: impl FnOnce() -> io::Result<()>,
     ) -> io::Result<()> {
         let _guards = (self.admission_lock.lock(), self.write_lock.write());
         let mut reserve = self.reserve.lock();
         let claimed_bytes = self.index.lock().sum_unwritten_bytes(Some(id));
-        reserve.shrink(claimed_bytes);
-        self.sync_file_system();
+        if claimed_bytes > 0 || reserve.move_to(partial_path).is_err() {
+            reserve.shrink(claimed_bytes);
+            self.sync_file_system();
+        }
         write()
     }
 

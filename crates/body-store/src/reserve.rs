@@ -3,11 +3,12 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{AtFlags, CWD, FallocateFlags, fallocate, linkat};
 use witness_os::files::is_unsupported;
 
 use crate::disk_space::compute_headroom_bytes;
@@ -67,6 +68,14 @@ impl Reserve {
         }
         self.error_kind = self.error_kind.filter(|_| self.len < target_len);
         self.error_kind.map_or(Ok(()), |kind| Err(kind.into()))
+    }
+
+    /// Gives the reserve's file the name `path`, and begins an empty one. Needs a file system with `O_TMPFILE`.
+    pub fn move_to(&mut self, path: &Path) -> io::Result<()> {
+        let descriptor = self.file.as_ref().ok_or(ErrorKind::NotFound)?.as_raw_fd();
+        linkat(CWD, format!("/proc/self/fd/{descriptor}"), CWD, path, AtFlags::SYMLINK_FOLLOW)?;
+        (self.file, self.len) = (None, 0);
+        Ok(())
     }
 
     /// Releases `len` bytes, but keeps `kept_len`. Returns false if it releases none.

@@ -124,7 +124,6 @@ async fn lost_store_deletes_no_file_of_an_earlier_release() {
 
 #[tokio::test]
 async fn backup_of_the_store_is_used_beside_a_newer_lock_file() {
-    // A copy that is written into the same file in the same run keeps its inode.
     for is_same_run in [false, true] {
         let mut network = Network::start_line(1).await;
         let node = &mut network[0];
@@ -137,6 +136,10 @@ async fn backup_of_the_store_is_used_beside_a_newer_lock_file() {
         }
         node.client.put_finalized(9).await.unwrap();
         node.stop().await;
+        // Each start replaces the file. Within one run, only a new inode reveals the copy.
+        if is_same_run {
+            fs::rename(&path, node.directory.join("replaced")).unwrap();
+        }
         fs::write(&path, backup).unwrap();
         assert!(!run_command(node, "config check").1.contains("damaged"));
         node.start().await;
@@ -349,7 +352,7 @@ async fn commands_ignore_a_lock_on_their_directory_and_hidden_files() {
     assert!(exit_code == 0 && output.starts_with("Imported 1 of 1"), "{output}");
 }
 
-/// Writes an archive's `data_directory` with `witness_count` final witnesses, and the headers that it keeps.
+/// Writes an archive's `data_directory` with `witness_count` final witnesses and their headers.
 fn write_archive(directory: &std::path::Path, witness_count: u64) {
     fs::create_dir_all(directory.join("bodies")).unwrap();
     fs::write(directory.join("bodies/archive"), "").unwrap();
@@ -372,10 +375,10 @@ fn write_archive(directory: &std::path::Path, witness_count: u64) {
             .unwrap();
         let record = StoreRecord::Commitment(*announcement);
         add_record(format!("commitment/{height:020}/{hash}/{producer}"), record);
-        if witness_count - height < 262_144 {
-            let record = StoreRecord::Header(block.get_header().into());
-            add_record(format!("header/{height:020}/{hash}"), record);
-        }
+        add_record(
+            format!("header/{height:020}/{hash}"),
+            StoreRecord::Header(block.get_header().into()),
+        );
     }
     Database::lock(directory.join("state.redb")).unwrap().commit_changes(&changes).unwrap();
 }

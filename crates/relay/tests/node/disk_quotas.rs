@@ -1,7 +1,9 @@
 //! A limit on disk space that `statvfs` does not report, with and without `fallocate`.
 
 use std::fs;
+use std::io::Write;
 use std::os::unix::fs::MetadataExt;
+use std::sync::Arc;
 
 use futures_util::future::join_all;
 use rustix::process::Signal;
@@ -100,6 +102,20 @@ async fn warns_at_half_of_a_quota_and_refuses_unsigned_at_its_end_until_finality
 }
 
 #[tokio::test]
+async fn first_publish_after_finality_evicts_for_an_inode() {
+    let mut network = Network::create(1);
+    let Some(volume) = start_under_quota(&mut network, true).await else { return };
+    let node = &network[0];
+    // The reserve for the warning then has more bytes than several evictions would free.
+    for height in 1..=10 {
+        node.publish_witness(&Block::generate(height, WITNESS_LEN)).await.unwrap();
+    }
+    volume.limit_free_inodes(0);
+    node.client.put_finalized(1).await.unwrap();
+    node.publish_witness(&Block::generate(11, 100)).await.unwrap();
+}
+
+#[tokio::test]
 async fn notices_a_raised_quota_without_another_publish() {
     let mut network = Network::create(1);
     let Some(volume) = start_under_quota(&mut network, true).await else { return };
@@ -149,6 +165,16 @@ async fn stores_each_concurrent_publish_that_it_signs() {
 
 #[tokio::test]
 async fn stores_a_witness_although_another_file_takes_all_space_during_its_signature() {
+    publish_beside_a_full_disk(0).await;
+}
+
+#[tokio::test]
+async fn stores_a_witness_although_another_program_takes_all_space_that_is_released() {
+    publish_beside_a_full_disk(2).await;
+}
+
+/// Fills the disk during the signature, and from `filler_count` threads until the publish has returned.
+async fn publish_beside_a_full_disk(filler_count: usize) {
     let mut network = Network::create(1);
     let mut signer = TestSigner::create(&mut network, 1);
     signer.restart().await;
@@ -156,7 +182,8 @@ async fn stores_a_witness_although_another_file_takes_all_space_during_its_signa
     let node = &mut network[0];
     let block = Block::generate(1, 8 << 20);
     signer.send_signal(Signal::STOP);
-    tokio::join!(try_publish(node, &block), async {
+    let is_running = Arc::new(());
+    let (_, fillers) = tokio::join!(try_publish(node, &block), async {
         let list_open_files = || list_files(format!("/proc/{}/fd", node.get_pid()).as_ref());
         let is_reserve = |it: fs::Metadata| it.nlink() == 0 && it.len() > 8 << 20;
         wait_until("the space is reserved", async || {
@@ -164,8 +191,22 @@ async fn stores_a_witness_although_another_file_takes_all_space_during_its_signa
         })
         .await;
         volume.fill_space();
+        let spawn_filler = |_| {
+            let mut file = fs::File::options().append(true).open(volume.0.join("other")).unwrap();
+            let is_running = Arc::downgrade(&is_running);
+            std::thread::spawn(move || {
+                while is_running.strong_count() > 0 {
+                    _ = file.write(&[1; 1 << 16]);
+                }
+            })
+        };
+        let fillers = Vec::from_iter((0..filler_count).map(spawn_filler));
         signer.send_signal(Signal::CONT);
+        fillers
     });
+    drop(is_running);
+    fillers.into_iter().for_each(|filler| filler.join().unwrap());
+    assert_eq!(count_bodies(node), 1);
     // The commitment may have found no space, but the start restores it from the witness's file.
     node.kill().await;
     fs::remove_file(volume.0.join("other")).unwrap();

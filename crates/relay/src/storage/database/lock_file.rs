@@ -18,13 +18,6 @@ pub(super) struct Confirmation {
     pub database_id: u64,
 }
 
-impl Confirmation {
-    /// Returns what a database must have reached whose earlier states are usable as outdated copies.
-    pub fn reduce_to_first_commit(self) -> Self {
-        Self { sequence: self.sequence.min(1), ..self }
-    }
-}
-
 pub(super) fn write_confirmation(file: &File, confirmation: Confirmation) -> io::Result<()> {
     let Confirmation { sequence, database_id } = confirmation;
     let values = [sequence, !sequence, database_id, !database_id];

@@ -177,10 +177,9 @@ impl Database {
                 Some(file) if has_other_lock(&file, 0, 0).unwrap_or(false) => {
                     return Err(DatabaseError::Locked);
                 }
-                // A restored backup lacks confirmed commits, which `loss_row` records.
                 Some(file) if self.loss_row.is_some() => {
                     self.start_sequence = self.start_sequence.max(confirmation.sequence);
-                    read_file(&file, confirmation.reduce_to_first_commit())?
+                    read_restorable_file(&file, confirmation)?
                 }
                 Some(file) => read_file(&file, confirmation)?,
                 None => {
@@ -368,17 +367,30 @@ impl Database {
 /// Verifies the database at `path` and returns its content, empty if it is missing. It takes no lock
 /// and writes nothing.
 pub(crate) fn inspect_file(path: &Path) -> Result<FileContent, DatabaseError> {
-    inspect_content(path, |confirmation| confirmation)
+    inspect_content(path, read_file)
 }
 
 /// Like [`inspect_file`], for a database of [`Database::lock_with_loss_row`].
 pub(crate) fn inspect_restorable_file(path: &Path) -> Result<FileContent, DatabaseError> {
-    inspect_content(path, Confirmation::reduce_to_first_commit)
+    inspect_content(path, read_restorable_file)
+}
+
+/// Like [`read_file`], but a copy, such as a restored backup, may lack confirmed commits.
+fn read_restorable_file(
+    file: &File,
+    confirmation: Confirmation,
+) -> Result<FileContent, DatabaseError> {
+    let content = read_file(file, Confirmation::default())?;
+    let (sequence, confirmed_sequence) = (content.sequence, confirmation.sequence);
+    match sequence < confirmed_sequence && !content.may_be_outdated {
+        true => Err(DatabaseError::MissingCommits { sequence, confirmed_sequence }),
+        false => Ok(content),
+    }
 }
 
 fn inspect_content(
     path: &Path,
-    get_required: fn(Confirmation) -> Confirmation,
+    read: fn(&File, Confirmation) -> Result<FileContent, DatabaseError>,
 ) -> Result<FileContent, DatabaseError> {
     let read_sequence = || {
         let lock_file = open_if_exists(&get_lock_path(path));
@@ -387,7 +399,7 @@ fn inspect_content(
     loop {
         let sequence = read_sequence()?;
         let Some(file) = open_if_exists(path)? else { return Ok(FileContent::default()) };
-        match read_file(&file, get_required(sequence)) {
+        match read(&file, sequence) {
             // Another process committed while the file was read.
             Err(DatabaseError::Damaged(_) | DatabaseError::MissingCommits { .. })
                 if read_sequence()? != sequence => {}
