@@ -48,13 +48,35 @@ impl UnusedMarker {
         compare_text().unwrap_or(false)
     }
 
+    /// Returns this marker under the name that reserves it for the record whose lock file is
+    /// `lock_path`, if that exists. The name ends in `.unused` too.
+    pub(crate) fn find_reserved(&self, lock_path: &Path) -> Option<Self> {
+        let (inode, created_at) = read_inode_identity(&File::open(lock_path).ok()?).ok()?;
+        let path = self.path.with_extension(format!("{inode}-{created_at}.unused"));
+        Some(Self { path, producer: self.producer })
+    }
+
+    /// Durably renames a valid marker to `reserved`, so that it creates no other record. One that has
+    /// a second name is removed instead.
+    pub(crate) fn reserve(&self, reserved: &Self) -> Result<()> {
+        if !self.is_valid() || self.has_other_name()? {
+            return self.remove();
+        }
+        (fs::rename(&self.path, &reserved.path).and_then(|()| sync_parent_directory(&self.path)))
+            .with_context(|| format!("cannot rename {}", self.path.display()))
+    }
+
+    fn has_other_name(&self) -> io::Result<bool> {
+        Ok(fs::symlink_metadata(&self.path)?.nlink() > 1 || self.path.is_symlink())
+    }
+
     /// Durably removes a valid marker, and empties its hard links.
     pub(crate) fn remove(&self) -> Result<()> {
         if !self.is_valid() {
             return Ok(());
         }
         let remove = || {
-            if fs::symlink_metadata(&self.path)?.nlink() > 1 || self.path.is_symlink() {
+            if self.has_other_name()? {
                 File::create(&self.path)?.sync_all()?;
             }
             fs::remove_file(&self.path)?;

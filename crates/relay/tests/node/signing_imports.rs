@@ -209,6 +209,42 @@ async fn an_unused_key_in_a_read_only_directory_gets_no_record_while_its_marker_
     assert_starts_without_record(&mut node, "does not exist").await;
 }
 
+/// Opens the record as a first start does, and fails to write it, because no file may grow.
+fn fail_first_start(node: &TestNode) {
+    let config_path = node.directory.join("relay.toml");
+    fs::write(&config_path, toml::to_string(&node.config).unwrap()).unwrap();
+    let mut command = Command::new("sh");
+    command.args(["-c", "ulimit -f 0 && exec \"$@\"", "sh", env!("CARGO_BIN_EXE_witness-relay")]);
+    let output = command
+        .current_dir(&node.directory)
+        .args(["key", "export", "record.json", "--config"])
+        .arg(config_path)
+        .output()
+        .unwrap();
+    let log = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        !output.status.success() && !node.directory.join("producer.key.unused").exists(),
+        "{log}"
+    );
+}
+
+#[tokio::test]
+async fn an_unfinished_first_start_is_completed_only_in_its_own_record_directory() {
+    let mut node = Network::create(1).nodes.remove(0);
+    node.config.network.standalone = true;
+    node.config.signing_record_directory = Some("first".into());
+    fail_first_start(&node);
+    node.config.signing_record_directory = Some("second".into());
+    assert_starts_without_record(&mut node, "does not exist").await;
+    node.config.signing_record_directory = Some("first".into());
+    node.start_ready().await;
+    node.publish_witness(&Block::generate(1, 1000)).await.unwrap();
+    node.stop().await;
+    // The lock file stays, so only the marker's removal prevents an empty record.
+    fs::remove_file(find_record(&node.directory.join("first"))).unwrap();
+    assert_starts_without_record(&mut node, "does not exist").await;
+}
+
 #[tokio::test]
 async fn another_record_directory_or_link_needs_an_import_that_retires_the_former_record() {
     let (mut node, block) = sign_block(None).await;

@@ -8,8 +8,8 @@ use witness_commitment::PublicKey;
 use super::migration::{Migration, has_location};
 use super::paths::RecordPaths;
 use super::state::{ACTIVE_KEY, SignedState, format_header_key};
-use crate::files::{check_writable_directory, get_parent_directory};
-use crate::storage::database::{Database, Rows, check_lock_file, inspect_file};
+use crate::files::{check_writable_directory, get_parent_directory, sync_parent_directory};
+use crate::storage::database::{Database, Rows, check_lock_file, get_lock_path, inspect_file};
 use crate::unused_marker::UnusedMarker;
 
 #[derive(Clone, PartialEq)]
@@ -80,14 +80,36 @@ impl RecordPaths {
         Ok(Plan::Refuse(self.describe_missing_record(&cause)))
     }
 
-    pub fn get_unused_marker(&self) -> UnusedMarker {
+    fn get_unused_marker(&self) -> UnusedMarker {
         UnusedMarker::new(&self.key_file, self.producer)
+    }
+
+    /// Returns the marker that an unfinished first start would have reserved for this record.
+    fn find_reserved_marker(&self) -> Option<UnusedMarker> {
+        self.get_unused_marker().find_reserved(&get_lock_path(&self.record))
+    }
+
+    /// Call it before the key can sign.
+    pub fn remove_unused_markers(&self) -> Result<()> {
+        self.remove_reserved_marker().and(self.get_unused_marker().remove())
+    }
+
+    fn remove_reserved_marker(&self) -> Result<()> {
+        self.find_reserved_marker().map_or(Ok(()), |marker| marker.remove())
+    }
+
+    /// No crash after it leaves a marker for another record, or neither a marker nor a record.
+    fn reserve_unused_marker(&self) -> Result<()> {
+        sync_parent_directory(&self.record).with_context(|| self.describe_failure())?;
+        let reserved = self.find_reserved_marker().with_context(|| self.describe_failure())?;
+        self.get_unused_marker().reserve(&reserved)
     }
 
     /// A marker that cannot be removed would create a record again after each loss. Store format 2
     /// ignores the marker, but leaves a location.
     fn is_unused(&self) -> bool {
-        self.get_unused_marker().is_valid()
+        (self.get_unused_marker().is_valid()
+            || self.find_reserved_marker().is_some_and(|it| it.is_valid()))
             && check_writable_directory(get_parent_directory(&self.key_file)).is_ok()
             && !has_location(self)
     }
@@ -117,16 +139,20 @@ impl RecordFile {
     pub fn open(paths: &RecordPaths) -> Result<Result<(Self, SignedState), String>> {
         let mut file = Self::lock(paths)?;
         let plan = paths.plan_start()?;
-        // The marker goes first, so that no crash leaves both it and a record.
-        let removal = paths.get_unused_marker().remove();
+        match plan {
+            Plan::Create => paths.reserve_unused_marker()?,
+            // A marker that cannot be removed is not valid either, see `is_unused`.
+            _ => _ = paths.remove_unused_markers(),
+        }
         let mut state = match plan {
             Plan::Open(state) => state,
             Plan::Migrate(migration) => migration.retire_other_files()?,
-            Plan::Create => removal.map(|()| SignedState::new(paths.producer))?,
+            Plan::Create => SignedState::new(paths.producer),
             Plan::Refuse(reason) => return Ok(Err(reason)),
         };
         paths.apply_boot_marker(&mut state);
         file.store_state(&state, true).with_context(|| paths.describe_failure())?;
+        paths.remove_reserved_marker()?;
         Ok(Ok((file, state)))
     }
 

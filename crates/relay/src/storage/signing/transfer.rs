@@ -121,7 +121,7 @@ fn import_state(
             )
         })?;
     }
-    paths.get_unused_marker().remove()?;
+    paths.remove_unused_markers()?;
     if !is_active {
         state.merge_state(Migration::search_records(paths).0.retire_other_files()?);
     }
