@@ -19,7 +19,7 @@ use crate::storage::DISK_ADVICE;
 use crate::storage::database::FileStamp;
 use crate::storage::store_space::is_space_error;
 
-/// A commit that takes longer than this is reported as a stalled disk.
+/// An access to the file that takes longer than this is reported as a stalled disk.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, thiserror::Error)]
@@ -84,8 +84,10 @@ pub(crate) struct SigningRecord {
 
 #[derive(Default)]
 struct WriteHealth {
-    /// The block whose entry is being committed, and since when.
-    pending: Option<(BlockId, Instant)>,
+    /// The blocks whose entries are being committed, or wait for `file`.
+    pending_blocks: Vec<BlockId>,
+    /// Since when `file` is locked.
+    locked_at: Option<Instant>,
     last_error: Option<String>,
 }
 
@@ -104,6 +106,15 @@ impl SigningRecord {
             }
         }
         Ok(())
+    }
+
+    /// Runs `access` under the lock of `file`. Any call can hang with its file system, also a `statx`.
+    fn access_file<T>(&self, access: impl FnOnce(&mut FileState) -> T) -> T {
+        let mut file = self.file.lock();
+        self.health.lock().locked_at = Some(Instant::now());
+        let result = access(&mut file);
+        self.health.lock().locked_at = None;
+        result
     }
 
     fn read_state<T>(&self, read: impl FnOnce(&SignedState) -> T) -> Result<T, SignError> {
@@ -126,7 +137,7 @@ impl SigningRecord {
 
     /// Returns false only if the key has signed nothing for `block`, and is not about to.
     pub(crate) fn may_have_signed(&self, block: BlockId) -> bool {
-        let is_pending = || self.health.lock().pending.is_some_and(|(pending, _)| pending == block);
+        let is_pending = || self.health.lock().pending_blocks.contains(&block);
         self.read_state(|state| state.may_have_signed(block) || is_pending()).unwrap_or(true)
     }
 
@@ -149,8 +160,8 @@ impl SigningRecord {
     pub(crate) fn get_closed_height(&self) -> Result<Option<u64>, String> {
         let closed_height = self.read_state(|state| state.header.get_closed_height());
         let health = self.health.lock();
-        let cause = match (health.pending, &health.last_error) {
-            (Some((_, at)), _) if at.elapsed() > STALL_TIMEOUT => "the disk has stalled",
+        let cause = match (health.locked_at, &health.last_error) {
+            (Some(at), _) if at.elapsed() > STALL_TIMEOUT => "the disk has stalled",
             (_, Some(error)) => error,
             _ => {
                 let closed_height = closed_height.map_err(|error| error.to_string())?;
@@ -163,7 +174,7 @@ impl SigningRecord {
 
     /// Opens a record that was imported, and clears the error of a failed write if it can.
     pub(crate) fn refresh_state(&self) {
-        _ = self.refresh_file(&mut self.file.lock());
+        _ = self.access_file(|file| self.refresh_file(file));
     }
 
     fn refresh_file(&self, file: &mut FileState) -> Result<(), SignError> {
@@ -206,8 +217,23 @@ impl SigningRecord {
         is_repeat: bool,
     ) -> Result<RecordedCommitment, SignError> {
         let block = BlockId::from(&commitment);
-        let mut file = self.file.lock();
-        self.refresh_file(&mut file)?;
+        self.health.lock().pending_blocks.push(block);
+        let result = self.access_file(|file| {
+            self.commit_entry(file, Entry { commitment, is_repeat }, finalized_height)
+        });
+        let blocks = &mut self.health.lock().pending_blocks;
+        blocks.swap_remove(blocks.iter().position(|it| *it == block).expect("it was added"));
+        result.map(|()| RecordedCommitment(commitment))
+    }
+
+    fn commit_entry(
+        &self,
+        file: &mut FileState,
+        Entry { commitment, is_repeat }: Entry,
+        finalized_height: Option<u64>,
+    ) -> Result<(), SignError> {
+        let block = BlockId::from(&commitment);
+        self.refresh_file(file)?;
         let planned = self.read_state(|state| match state.entries.get(&block) {
             // A repeat needs no commit, so a retry succeeds however slow the disk is.
             Some(entry) if entry.commitment == commitment => Ok(None),
@@ -223,17 +249,13 @@ impl SigningRecord {
         });
         if let Some((changes, update)) = planned?? {
             let Ok(file) = &mut *file else { unreachable!("a state has a file") };
-            self.health.lock().pending = Some((block, Instant::now()));
-            let result =
-                self.record_result(file.database.commit_in_place(&changes).map_err(Into::into));
+            self.record_result(file.database.commit_in_place(&changes).map_err(Into::into))?;
             let mut state = self.state.lock();
-            self.health.lock().pending = None;
-            result?;
             let state = state.as_mut().expect("a record stays open");
             state.apply_update(update);
             self.paths.write_boot_marker(Entry { commitment, is_repeat }, state);
         }
-        Ok(RecordedCommitment(commitment))
+        Ok(())
     }
 
     /// After an error the commitment stays on record, because the key may have signed it.

@@ -118,3 +118,31 @@ fn a_move_keeps_min_height() {
     assert!(matches!(sign(99), Err(SignError::Closed(99))));
     sign(100).unwrap();
 }
+
+#[test]
+fn refresh_that_hangs_is_reported_and_a_waiting_block_counts_as_signed() {
+    let directory = tempfile::tempdir().unwrap();
+    let (record, commitment) = (open_record(directory.path(), "a"), build_commitment(5, 1));
+    let wait_until = |condition: &dyn Fn() -> bool| {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while !condition() && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        condition()
+    };
+    // The refresh opens the file that has replaced the record, which blocks until it has a writer.
+    std::fs::remove_file(&record.paths.record).unwrap();
+    let (directory_descriptor, mode) = (rustix::fs::CWD, rustix::fs::Mode::RWXU);
+    rustix::fs::mkfifoat(directory_descriptor, &record.paths.record, mode).unwrap();
+    let (results, _writer) = std::thread::scope(|scope| {
+        scope.spawn(|| record.refresh_state());
+        let is_reported =
+            wait_until(&|| record.get_closed_height().is_err_and(|it| it.contains("stalled")));
+        scope.spawn(|| record.record_commitment(commitment, None, false));
+        let is_signed = wait_until(&|| record.may_have_signed((&commitment).into()));
+        let writer = std::fs::File::options().read(true).write(true).open(&record.paths.record);
+        std::fs::remove_file(&record.paths.record).unwrap();
+        ((is_reported, is_signed), writer)
+    });
+    assert_eq!(results, (true, true));
+}
