@@ -41,10 +41,6 @@ impl DriverHandle {
         (Self { commands, engine }, receiver)
     }
 
-    pub(crate) fn is_stopped(&self) -> bool {
-        self.commands.is_closed()
-    }
-
     /// The command is dropped if the driver has stopped.
     pub(crate) async fn send_command(&self, command: Command) {
         if self.commands.send(command).await.is_ok() {

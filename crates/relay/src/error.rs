@@ -18,8 +18,11 @@ pub enum Error {
     /// The relay was shut down before the call ended. The call may have taken effect.
     #[error("the relay was shut down")]
     Stopped,
-    /// The relay has stopped, but a thread still waits for the disk, and holds file locks until it ends.
-    #[error("the relay has stopped, but a thread still waits for the disk")]
+    /// The relay has stopped, but a thread still waits for the disk, or a publish for its signer. Such a
+    /// thread holds the file locks until it ends. Publish the same bytes again after the next start.
+    #[error(
+        "the relay has stopped, but a thread still waits for the disk, or a publish for its signer"
+    )]
     StopTimeout,
 }
 

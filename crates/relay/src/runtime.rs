@@ -51,11 +51,14 @@ use crate::segment_probe::restore_full_segments;
 use crate::signer::Signers;
 use crate::sockets::listen_on;
 use crate::state::RelayState;
-use crate::storage::{FLUSH_TIMEOUT, RecordStore, RelayBodyHost, Storage};
+use crate::storage::{FLUSH_TIMEOUT, RelayBodyHost, Storage};
 use crate::waiters::Waiters;
 
 /// From the request of a stop to the end of the last thread. With the log's flush, it is under 5 s.
 const STOP_TIMEOUT: Duration = FLUSH_TIMEOUT.saturating_add(Duration::from_millis(500));
+
+/// How long a stop lets publishes sign and announce. The driver must stop even if the disk hangs.
+const DRAIN_TIMEOUT: Duration = FLUSH_TIMEOUT.saturating_sub(Duration::from_millis(500));
 
 /// The time from the start to the first warning that the node is not ready, and between repeats.
 const NOT_READY_DELAY: Duration = Duration::from_secs(5);
@@ -153,6 +156,7 @@ impl Resources {
 
     fn release(self) -> Result<(), Error> {
         let (deadline, relay) = (self.begin_stop(), self.relay.into_inner());
+        let is_flushed = relay.as_ref().is_none_or(|it| !it.0.publishes.has_unfinished_publish());
         if let Some((relay, _)) = &relay {
             // After a panic, the driver ends at its next call of the core.
             relay.engine.wake_driver();
@@ -162,10 +166,10 @@ impl Resources {
             runtime.shutdown_timeout(deadline.saturating_duration_since(Instant::now()));
         }
         ThreadGroup::get_current().join_threads(deadline);
-        // Closing a signing record can wait for the disk. After an error, this thread has closed it.
+        // Closing the stores can wait for the disk. After an error, this thread has closed them.
         _ = spawn_thread("release", || drop(relay));
         ThreadGroup::get_current().join_threads(deadline);
-        if Instant::now() < deadline { Ok(()) } else { Err(Error::StopTimeout) }
+        if is_flushed && Instant::now() < deadline { Ok(()) } else { Err(Error::StopTimeout) }
     }
 }
 
@@ -183,7 +187,7 @@ async fn serve_until_stop(
     let opening = spawn_blocking(move || {
         open_relay(&opened_config, wrapper, connector_runtime, session_sender)
     });
-    let (relay, driver, record_store) = tokio::select! {
+    let (relay, driver) = tokio::select! {
         opened = opening => opened??,
         () = stop_signal.requested.notified() => return Ok(()),
     };
@@ -193,15 +197,17 @@ async fn serve_until_stop(
         .relay
         .get_or_init(|| (relay.clone(), PoolShare::new(memory_cache_bytes, is_producer)));
 
-    let bind = |address| relay.connector.bind_listener(address);
-    let listen = |address| listen_on("network.listen_address", address, bind);
-    relay.connector.start_tasks(config.network.listen_address.as_ref().map(listen).transpose()?);
-    let api = start_api(config, relay.clone())?;
+    // A listener's address may be a host name, whose lookup must not delay the stop.
+    let (listening_config, listening_relay) = (config.clone(), relay.clone());
+    let api = tokio::select! {
+        api = spawn_blocking(move || start_listeners(&listening_config, listening_relay)) => api??,
+        () = stop_signal.requested.notified() => return Ok(()),
+    };
     let queries = query::serve_queries(query_sessions, relay.clone(), api.clone());
     relay.connector.get_runtime().spawn(watch_future(queries));
     relay.connector.get_runtime().spawn(watch_future(restore_full_segments(relay.clone())));
     spawn_task(warn_until_ready(relay.clone()));
-    let workers = Workers::start(&relay, driver, record_store, stop_signal)?;
+    let workers = Workers::start(&relay, driver, stop_signal)?;
 
     tokio::select! {
         biased;
@@ -216,6 +222,13 @@ async fn serve_until_stop(
         _ = tokio::join!(flush, relay.signers.flush_records());
     }
     Ok(())
+}
+
+fn start_listeners(config: &Config, relay: Arc<RelayState>) -> Result<ApiHandle> {
+    let bind = |address| relay.connector.bind_listener(address);
+    let listen = |address| listen_on("network.listen_address", address, bind);
+    relay.connector.start_tasks(config.network.listen_address.as_ref().map(listen).transpose()?);
+    start_api(config, relay)
 }
 
 async fn serve_calls(mut calls: mpsc::Receiver<Call>, api: ApiHandle) {
@@ -239,13 +252,12 @@ impl Workers {
     fn start(
         relay: &Arc<RelayState>,
         driver: Driver,
-        record_store: RecordStore,
         stop_signal: &Arc<StopSignal>,
     ) -> Result<Self> {
         spawn_thread("buffer-pool", maintain_pool)?;
         let storage = [
             spawn_worker("records", relay, stop_signal, |relay| {
-                record_store.run(
+                relay.record_store.lock().run(
                     &relay.records,
                     &relay.metrics,
                     |record| report_durable(relay, record),
@@ -269,14 +281,14 @@ impl Workers {
         Ok(Self { driver, storage })
     }
 
-    /// Lets announced publishes record their commitments, stops the driver, and then waits for the queued writes.
+    /// Completes the publishes that may have signed, stops the driver, and then waits for the queued writes.
     async fn flush_and_stop(self, relay: &RelayState) {
-        // The driver must stop even if the disk hangs.
-        std::mem::forget(tokio::time::timeout(FLUSH_TIMEOUT / 2, relay.publish_lock.write()).await);
+        relay.publishes.drain_publishes(DRAIN_TIMEOUT).await;
         relay.driver.send_command(Command::Stop).await;
         _ = self.driver.await;
         close_queues(relay);
         join_all(self.storage).await;
+        relay.publishes.wait_for_signed().await;
     }
 }
 
@@ -336,7 +348,7 @@ fn open_relay(
     wrapper: Option<EngineWrapper>,
     connector_runtime: Handle,
     query_sessions: mpsc::Sender<Session>,
-) -> Result<(Arc<RelayState>, Driver, RecordStore)> {
+) -> Result<(Arc<RelayState>, Driver)> {
     config.validate()?;
     let files = config.read_files()?;
     let Storage { record_store, records, body_cache, signing_records, stored } =
@@ -378,7 +390,7 @@ fn open_relay(
             connector_runtime,
         )),
         records,
-        publish_lock: Default::default(),
+        publishes: Default::default(),
         body_queue: BodyQueue::new(
             body_cache,
             Box::new(RelayBodyHost { engine: engine.clone(), metrics: metrics.clone() }),
@@ -394,11 +406,12 @@ fn open_relay(
         metrics,
         network_config: config.network.clone(),
         start_warnings,
+        record_store: record_store.into(),
     });
     relay.list_setting_warnings().iter().for_each(|warning| warn!("{warning}"));
     // The load has held several copies of the commitment store.
     witness_os::heap::release_free_pages();
-    Ok((relay.clone(), Driver::new(relay, poll, commands), record_store))
+    Ok((relay.clone(), Driver::new(relay, poll, commands)))
 }
 
 fn build_node_config(config: &Config, files: ConfigFiles, producers: Vec<PublicKey>) -> NodeConfig {

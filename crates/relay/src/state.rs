@@ -6,6 +6,7 @@ use witness_body_store::BodyQueue;
 use witness_commitment::PublicKey;
 use witness_transport::Connector;
 
+use crate::api::PublishTracker;
 use crate::config::NetworkConfig;
 use crate::connector_host::RelayConnectorHost;
 use crate::doctor::{NodeSettings, list_problems};
@@ -15,7 +16,7 @@ use crate::event_log::EventLog;
 use crate::host_usage::HostSamples;
 use crate::metrics::Metrics;
 use crate::signer::Signers;
-use crate::storage::RecordQueue;
+use crate::storage::{RecordQueue, RecordStore};
 use crate::waiters::Waiters;
 
 pub(crate) struct RelayState {
@@ -24,9 +25,7 @@ pub(crate) struct RelayState {
     pub(crate) connector: Arc<Connector<RelayConnectorHost>>,
     pub(crate) records: RecordQueue,
     pub(crate) body_queue: BodyQueue,
-    /// A publish reads it until its commitment is on disk, and a stop takes it for good. The next
-    /// start would take a body without its commitment for a sign of lost records.
-    pub(crate) publish_lock: tokio::sync::RwLock<()>,
+    pub(crate) publishes: PublishTracker,
     pub(crate) identity_key: witness_commitment::SecretKey,
     pub(crate) signers: Signers,
     pub(crate) waiters: Waiters,
@@ -38,6 +37,9 @@ pub(crate) struct RelayState {
     pub(crate) host_samples: Arc<HostSamples>,
     /// The warnings that hold for the whole run.
     pub(crate) start_warnings: Vec<String>,
+    /// Only the `records` thread uses it. It has the lock of `data_directory`, which must outlive every
+    /// thread that can write there, so it is the last field.
+    pub(crate) record_store: parking_lot::Mutex<RecordStore>,
 }
 
 impl RelayState {

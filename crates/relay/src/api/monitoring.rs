@@ -70,6 +70,9 @@ fn get_node_status(api: &Api, node: &RelayNode) -> NodeStatus {
 /// Fails unless the relay is ready. `status` is the result of [`get_node_status`], and `refusal` that
 /// of [`find_next_refusal`].
 fn check_readiness(api: &Api, status: &NodeStatus, refusal: Option<&str>) -> Result<(), ApiError> {
+    if api.relay.publishes.is_stopping() {
+        return Err(ApiError::stopping());
+    }
     if let Some(message) = describe_invalid_finality(status) {
         return Err(ApiError::new(Cause::NotReady, message));
     }
@@ -103,9 +106,6 @@ pub(super) async fn get_health() -> Json<Value> {
 }
 
 pub(super) async fn get_readiness(State(api): ApiState) -> Result<Json<Value>, ApiError> {
-    if api.relay.driver.is_stopped() {
-        return Err(ApiError::stopping());
-    }
     let status = api.relay.engine.query_node(|node| get_node_status(&api, node));
     let refusal = find_next_refusal(&api, &status).await;
     check_readiness(&api, &status, refusal.as_deref()).map(|()| Json(json!({ "ready": true })))

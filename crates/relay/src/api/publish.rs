@@ -12,6 +12,7 @@ use witness_commitment::{Commitment, CommitmentId, Hash, PublicKey, VerifiedAnno
 use witness_protocol::{BlockId, CommitmentKey, Event, PublishError, PublishTarget, WaitingFor};
 
 use super::extract::{Path, Query, WaitQuery};
+use super::publish_tracker::PublishGuard;
 use super::signing_status::{QUERY_TIMEOUT, describe_unrecorded_block};
 use super::upload::{Reservation, Upload, WitnessBody, check_witness_len, receive_witness};
 use super::{Api, ApiError, ApiState, Cause, describe_commitment, run_blocking};
@@ -64,17 +65,18 @@ pub(super) async fn put_witness(
     let has_root = query.as_ref().is_ok_and(|query| query.0.witness_root.is_some());
     let result = async {
         let Query(query) = query?;
+        let guard = api.relay.publishes.begin_publish(block);
         let upload = receive_upload(&api, block, query, body?.0).await?;
         // A task of its own: once the block is signed, a client's disconnect must not stop the rest.
-        spawn_task(publish_upload(api.clone(), block, query, upload))
+        spawn_task(publish_upload(api.clone(), block, query, upload, guard))
             .await
             .expect("publishing panicked")
     };
     let announcement = match result.await {
         Ok(announcement) => announcement,
         Err(error) => {
-            let signed =
-                tokio::time::timeout(QUERY_TIMEOUT, is_signed(&api, block, producer)).await;
+            let signed = may_be_signed(&api, block, producer);
+            let signed = tokio::time::timeout(QUERY_TIMEOUT, signed).await;
             return Err(error.with_signed(has_root || signed.unwrap_or(true)));
         }
     };
@@ -111,6 +113,7 @@ async fn publish_upload(
     block: BlockId,
     query: PublishQuery,
     upload: Upload,
+    mut guard: PublishGuard,
 ) -> Result<VerifiedAnnouncement, ApiError> {
     if let Some(root) = query.witness_root.filter(|root| *root != upload.witness_root) {
         let message = format!("the bytes have witness_root {}, not {root}", upload.witness_root);
@@ -143,6 +146,9 @@ async fn publish_upload(
         run_blocking(move || relay.body_queue.reserve_space(&commitment, BodySource::Publish));
     let reservation = api.watch_write(reservation).await.map_err(ApiError::storage_failed)?;
 
+    if !guard.try_begin_signing() {
+        return Err(ApiError::stopping());
+    }
     let finalized_height = api.relay.engine.query_node(|node| node.get_status().finalized_height);
     let sign = || signer.clone().sign_commitment(commitment, finalized_height, is_repeat);
     let mut result = sign().await;
@@ -166,7 +172,9 @@ async fn publish_upload(
         }
         SignError::Unavailable(_) => describe_unavailable_signer(error),
     })?;
-    let publish_guard = api.relay.publish_lock.try_read().map_err(|_| ApiError::stopping())?;
+    if !guard.try_begin_announcing() {
+        return Err(ApiError::stopping());
+    }
     // Finality, the schedule or another relay with this key may have overtaken the signature. The body
     // must then not be stored: a start without `state.redb` takes an own file for an accepted commitment.
     let result = api.relay.engine.call_engine(|engine, now| {
@@ -182,7 +190,6 @@ async fn publish_upload(
 
     // Serving waits for the commitment's fsync, so that goes to the disk before the body.
     let record_result = api.sync_records().await;
-    drop(publish_guard);
     let (relay, chunks) = (api.relay.clone(), upload.chunks);
     let body_result = run_blocking(move || {
         let result = relay.body_queue.store_body(
@@ -294,6 +301,18 @@ fn find_signer(
         ApiError::new(Cause::MissingKey, message)
     })?;
     Ok((target, signer))
+}
+
+/// Like [`is_signed`], but it also waits for the other publishes of `block`. One that its client has
+/// abandoned would otherwise sign after the reply.
+async fn may_be_signed(api: &Api, block: BlockId, named: Option<PublicKey>) -> bool {
+    if api.relay.publishes.has_publish(block) {
+        if is_signed(api, block, named).await {
+            return true;
+        }
+        api.relay.publishes.wait_for_block(block).await;
+    }
+    is_signed(api, block, named).await
 }
 
 /// Returns false only if the scheduled key is known to have signed no witness for `block`, here or

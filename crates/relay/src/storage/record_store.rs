@@ -79,7 +79,7 @@ impl RecordStore {
     /// `handle_durable` gets each record when it is on disk. A commit that finds no space is repeated
     /// at once if `release_space` returns true.
     pub(crate) fn run(
-        mut self,
+        &mut self,
         queue: &RecordQueue,
         metrics: &Metrics,
         handle_durable: impl Fn(Record),

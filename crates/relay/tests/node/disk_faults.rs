@@ -439,3 +439,21 @@ async fn evicts_for_inodes_as_for_bytes() {
         node.wait_for_body_file(block).await;
     }
 }
+
+#[tokio::test]
+async fn refusal_reports_no_block_as_unsigned_that_an_earlier_publish_can_still_sign() {
+    let network = Network::start_line(1).await;
+    let (node, block) = (&network[0], Block::generate(1, 100));
+    let request_line = format!("PUT {}", block.get_witness_path());
+    let headers = "Content-Length: 100\r\nExpect: 100-continue\r\n";
+    let stream = node.send_head(&request_line, headers).await;
+    // The interim response shows that the relay has begun this publish.
+    stream.readable().await.unwrap();
+    let refusal = node.send_request(&request_line, b"").await;
+    assert_eq!((refusal.status, refusal.json["signed"].as_bool()), (400, Some(true)));
+    drop(stream);
+    wait_until("no publish can sign", async || {
+        node.send_request(&request_line, b"").await.json["signed"] == false
+    })
+    .await;
+}

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::join_all;
+use rustix::process::Signal;
 use tokio::process::Command;
 use tracing_subscriber::prelude::*;
 use witness_commitment::{Hash, SecretKey};
@@ -589,4 +590,72 @@ async fn shutdown_does_not_wait_for_the_lookup_of_a_signer() {
     })
     .await;
     assert_eq!(relay.shutdown().await, Ok(()));
+}
+
+#[tokio::test]
+async fn thread_that_waits_for_the_disk_keeps_the_data_directory_locked() {
+    let (mut network, block) = (Network::create_line(2), Block::generate(1, 100));
+    // This relay has no key, whose record would have a lock of its own.
+    let relay = start_relay(&network[1]).await;
+    network[0].start_ready().await;
+    let id = block.sign(&get_producer_key()).0.commitment.compute_id();
+    let path = network[1].get_data_directory().join(format!("bodies/{id}-100-0.partial"));
+    create_fifo(&path);
+    network[0].publish_witness(&block).await.unwrap();
+    assert_delivers(&relay, &block).await;
+    assert_eq!(relay.shutdown().await, Err(Error::StopTimeout));
+    let error = Relay::start(load_config(&network[1])).await.unwrap_err();
+    assert!(error.to_string().contains("in use"), "{error}");
+    unblock_fifo(&path);
+    let start = async || Relay::start(load_config(&network[1])).await.is_ok();
+    wait_until("the lock is released", start).await;
+}
+
+/// Returns a relay whose signer is paused, after a publish of `block` that was dropped while it waited.
+async fn drop_publish_at_paused_signer(
+    network: &mut Network,
+    block: &Block,
+) -> (Relay, TestSigner) {
+    let mut signer = TestSigner::create(network, 1);
+    signer.restart().await;
+    let relay = start_relay(&network[0]).await;
+    relay.serve_http_api().await.unwrap();
+    wait_until("the relay is ready", async || relay.get_status().await.unwrap().ready).await;
+    signer.send_signal(Signal::STOP);
+    let result = tokio::time::timeout(Duration::from_millis(500), publish_block(&relay, block));
+    result.await.unwrap_err();
+    (relay, signer)
+}
+
+async fn assert_unsigned_or_stored(node: &TestNode, block: &Block) {
+    let relay = start_relay(node).await;
+    if let Err(error) = publish_block(&relay, &block.with_other_witness()).await {
+        assert_eq!(error.get_code(), Some("witness_conflict"));
+        assert_delivers(&relay, block).await;
+    }
+}
+
+#[tokio::test]
+async fn shutdown_completes_a_dropped_publish_and_is_not_ready_meanwhile() {
+    let (mut network, block) = (Network::create(1), Block::generate(1, 100_000));
+    let (relay, signer) = drop_publish_at_paused_signer(&mut network, &block).await;
+    let resume_signer = async {
+        // The signer resumes only if `/readyz` reports the stop while that waits for the publish.
+        let is_stopping = async || network[0].client.check_readiness().await.is_err();
+        wait_until("the relay is not ready", is_stopping).await;
+        signer.send_signal(Signal::CONT);
+    };
+    assert_eq!(tokio::join!(relay.shutdown(), resume_signer).0, Ok(()));
+    assert_unsigned_or_stored(&network[0], &block).await;
+}
+
+#[tokio::test]
+async fn shutdown_does_not_succeed_while_a_publish_waits_for_its_signature() {
+    let (mut network, block) = (Network::create(1), Block::generate(1, 100));
+    let (relay, signer) = drop_publish_at_paused_signer(&mut network, &block).await;
+    let result = relay.shutdown().await;
+    signer.send_signal(Signal::CONT);
+    if result != Err(Error::StopTimeout) {
+        assert_unsigned_or_stored(&network[0], &block).await;
+    }
 }
