@@ -6,7 +6,7 @@ Found by a language model that wrote none of the code, testing the operator's to
 
 **Cause.** The publish checked the present limit, although the relay had a commitment of that length.
 
-**Fix.** The upload may be as long as the block's known commitment, as for an import. The present limit is checked before a new signature, so it also covers a roster that arrives during the upload.
+**Fix.** The upload may be as long as the block's known commitment. The present limit is checked before a new signature, so it also covers a roster that arrives during the upload.
 
 **Cost.** None.
 

@@ -100,7 +100,11 @@ async fn receive_upload(
     let deadline = WaitQuery { timeout_ms: query.timeout_ms }.compute_deadline();
     api.wait_for_catch_up(block, deadline, get_waiting_for).await?;
     // Until then, the peers may have a roster or a limit that this node lacks.
-    let len_max = api.relay.engine.query_node(|node| node.get_import_len_max(block));
+    let len_max = api.relay.engine.query_node(|node| {
+        let existing = node.check_publish(block).ok().and_then(|target| target.existing);
+        let signed_len = existing.map_or(0, |it| it.commitment.witness_len);
+        node.get_max_witness_len(block.height).max(signed_len)
+    });
     if let Some(witness_len) = body.size_hint().exact() {
         check_witness_len(witness_len, len_max)?;
     }
