@@ -67,3 +67,9 @@ The tests now bound those ratios at 8 and 3.
 
 A request for catch-up passes every stored entry of a descheduled signer, and is charged for that afterwards. With tens of thousands of turns, a selected peer that answers page after page can
 add ten ranges for every 128 turns beyond its limit.
+
+The delays of bugs 43, 237, 247, 259 and 263 stay. Three ways to end them were considered, and none was built:
+
+- **Readiness after 10 s, with the heights still awaited.** `/readyz` would stay 503, because the lowest open height is the last one paged. A start would also delete the bodies whose commitments only that peer has.
+- **A limit on the pages of a dialer.** That cuts off an honest holder, which is bug 237's wrong answer again.
+- **No wait for a private peer above the highest header.** A restored snapshot would then sign beside a holder that connects in time.

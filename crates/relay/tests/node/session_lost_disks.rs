@@ -9,6 +9,7 @@ use witness_client::{Client, Session};
 use witness_commitment::Hash;
 
 use crate::session_faults::build_roster;
+use crate::silent_holders::{generate_unique_block, remove_boot_marker};
 use crate::support::peer::{PeerConnection, TestPeer};
 use crate::support::*;
 
@@ -190,7 +191,7 @@ async fn relay_with_an_old_roster_file_does_not_catch_up_from_a_removed_node() {
 #[tokio::test]
 async fn root_of_a_publish_keeps_a_restored_signing_record_from_signing_again() {
     for has_header in [false, true] {
-        let (mut network, block) = (Network::start_line(1).await, Block::generate(1, 10));
+        let (mut network, block) = (Network::start_line(1).await, generate_unique_block());
         let (node, other_side) = (&mut network[0], block.with_other_witness());
         let session = Session::new(node.client.clone());
         session.put_schedule(&build_schedule()).await.unwrap();
@@ -204,6 +205,7 @@ async fn root_of_a_publish_keeps_a_restored_signing_record_from_signing_again() 
         node.kill().await;
         fs::remove_dir_all(node.get_data_directory().join("bodies")).unwrap();
         snapshot.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+        remove_boot_marker(&block);
         node.start().await;
         wait_until("the state is sent", async || session.synchronize_state().await.is_ok()).await;
         node.wait_until_ready().await;

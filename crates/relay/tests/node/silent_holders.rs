@@ -28,7 +28,12 @@ async fn publish_and_restore_snapshot(blocks: &[Block]) -> TestNode {
     node
 }
 
-/// Has the effect of a reboot on the key that has signed `block` last. No other test may sign that block.
+/// Returns a block at height 1 whose witness no other test signs.
+pub fn generate_unique_block() -> Block {
+    Block { witness: rand::random::<[u8; 16]>().to_vec().into(), ..Block::generate(1, 0) }
+}
+
+/// Has the effect of a reboot on the key that has last signed `block`, from [`generate_unique_block`].
 pub fn remove_boot_marker(block: &Block) {
     let root = block.sign(&get_producer_key()).0.commitment.witness_root.to_string();
     let mut paths = list_files(Path::new("/dev/shm"));
@@ -60,8 +65,7 @@ async fn restored_snapshot_signs_no_block_again_and_signs_the_next() {
 #[tokio::test]
 #[should_panic(expected = "the key has signed a second witness")]
 async fn restored_snapshot_signs_no_block_again_after_a_reboot() {
-    let block =
-        Block { witness: rand::random::<[u8; 16]>().to_vec().into(), ..Block::generate(1, 0) };
+    let block = generate_unique_block();
     let mut node = publish_and_restore_snapshot(std::slice::from_ref(&block)).await;
     remove_boot_marker(&block);
     node.start_ready().await;
