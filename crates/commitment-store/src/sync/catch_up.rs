@@ -51,6 +51,8 @@ pub(crate) struct CatchUp {
     /// The heights from which a roster removes some peer.
     removal_heights: BTreeSet<u64>,
     is_ready: bool,
+    /// The operator has forced readiness since the start.
+    is_forced: bool,
     last_call_at: Timestamp,
 }
 
@@ -411,6 +413,12 @@ impl CatchUp {
         let mut confirmed = candidates.difference(&awaited).difference(&delayed);
         self.unconfirmed_heights =
             self.unconfirmed_heights.difference(&confirmed.intersection(&quorum));
+        if self.is_forced {
+            // A reopened height waits for the peers' timeouts, which run only after a first quorum.
+            let awaited = if self.has_had_quorum() { awaited } else { HeightSet::default() };
+            let reopened = self.unconfirmed_heights.difference(&self.forced_heights);
+            confirmed = confirmed.union(&reopened.difference(&awaited));
+        }
         self.forced_heights =
             self.forced_heights.union(&confirmed).intersection(&self.unconfirmed_heights);
 
@@ -491,7 +499,7 @@ impl CatchUp {
 
     /// Lets the node accept commitments at all heights. Returns those that are unconfirmed.
     pub fn force_confirmation(&mut self) -> HeightSet {
-        (self.is_ready, self.tallies.is_changed) = (true, true);
+        (self.is_ready, self.is_forced, self.tallies.is_changed) = (true, true, true);
         self.forced_heights = self.unconfirmed_heights.clone();
         self.forced_heights.clone()
     }

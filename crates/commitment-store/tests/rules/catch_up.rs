@@ -446,3 +446,26 @@ fn requests_of_observers_do_not_delay_catch_up_of_a_peer() {
     };
     assert_eq!(measure_catch_up_ms(64), measure_catch_up_ms(0));
 }
+
+#[test]
+fn forced_readiness_outlasts_a_rollback_and_permits_no_signature() {
+    for is_peer_up in [false, true] {
+        let mut network = Network::configure_full_mesh(5);
+        network.hosts[0].disk.finalized_height = Some(10);
+        network.start_node(0);
+        if is_peer_up {
+            network.start_node(1);
+        }
+        network.call_store(0, |store, _| store.force_readiness()).unwrap();
+        network.advance_time(100);
+        let view = ChainView::from_schedule(1, &build_update(1, 1, 100, PRODUCER));
+        let view = ChainView { finalized_height: Some(5), ..view };
+        network.call_store(0, |store, now| store.update_chain(now, &view)).unwrap();
+        network.call_store(0, |store, now| {
+            store.add_header(now, crate::header_roots::build_header(&sign_block(6), None))
+        });
+        network.advance_time(1500);
+        assert_eq!(network.get_store(0).get_next_block_waiting_for(), None);
+        assert!(!can_publish(&network, 0, 6));
+    }
+}
