@@ -152,6 +152,30 @@ pub struct Restored {
 }
 
 impl Restored {
+    /// Returns the records that remove from a copy of the store each pin and open root that has no
+    /// choice. The validator may have corrected them since, and a later start no longer knows the copy
+    /// as one. Also removes those pins from `self`.
+    pub(crate) fn remove_outdated_selections(&mut self) -> Vec<StoreRecord> {
+        let is_outdated =
+            |key: &CommitmentKey| self.has_lost_data && !self.commitments.contains_key(key);
+        let mut records = Vec::new();
+        for (key, _) in self.pins.extract_if(.., |key, _| is_outdated(key)) {
+            let build_record = match self.late_equivocation_keys.contains(&key) {
+                true => StoreRecord::LateEquivocation,
+                false => StoreRecord::Equivocation,
+            };
+            records.push(StoreRecord::Prune(key));
+            records.extend(self.equivocations.get(&key).copied().map(build_record));
+        }
+        let headers = self.headers.values().filter(|it| {
+            it.witness_root.is_some()
+                && Some(it.height) > self.finalized_height
+                && is_outdated(&it.get_header().into())
+        });
+        records.extend(headers.map(|it| StoreRecord::Header(it.get_header().into())));
+        records
+    }
+
     pub fn apply_record(&mut self, record: StoreRecord) {
         match record {
             StoreRecord::Commitment(announcement) => {

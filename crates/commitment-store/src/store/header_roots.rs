@@ -41,7 +41,7 @@ impl CommitmentStore {
 
     /// Returns true if the root of `key` is from a copy of the store, and the validator may have corrected
     /// it since. Such a root rejects other commitments, and selects none.
-    fn may_be_outdated_root(&self, key: &CommitmentKey) -> bool {
+    pub(super) fn may_be_outdated_root(&self, key: &CommitmentKey) -> bool {
         self.has_lost_data && self.chain.is_root_restored(key)
     }
 

@@ -10,7 +10,9 @@ impl CommitmentStore {
     pub fn add_header(&mut self, now: Timestamp, header: impl Into<PostedHeader>) -> bool {
         let header = header.into();
         let key = CommitmentKey::from(header.get_header());
-        let previous = self.chain.get_header(key.get_block());
+        // The record of an outdated root has been removed.
+        let is_root_renewed = header.witness_root.is_some() && self.may_be_outdated_root(&key);
+        let previous = self.chain.get_header(key.get_block()).filter(|_| !is_root_renewed);
         let is_new = self.chain.add_header(now, header);
         self.update_header_eviction(key);
         if let Some(block) = self.chain.find_header_to_evict() {

@@ -77,7 +77,8 @@ pub struct CommitmentStore {
 
 impl CommitmentStore {
     /// Emits no output for the restored commitments. One with an invalid signature admits only its original.
-    pub fn new(now: Timestamp, config: StoreConfig, restored: Restored) -> Self {
+    pub fn new(now: Timestamp, config: StoreConfig, mut restored: Restored) -> Self {
+        let records = restored.remove_outdated_selections();
         let StoreConfig { chain_id, witness_limits, private_peers, commitment_count_max } = config;
         let (mut table, mut quota) = (Table::default(), Quota::default());
         let mut tombstones = Tombstones::new(restored.tombstones, commitment_count_max);
@@ -159,7 +160,7 @@ impl CommitmentStore {
                 restored.evidence,
                 restored.last_evidence_id,
             ),
-            outputs: VecDeque::new(),
+            outputs: records.into_iter().map(Output::Persist).collect(),
             chain_id,
             witness_limits,
         }

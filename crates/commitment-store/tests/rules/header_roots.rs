@@ -287,3 +287,62 @@ fn root_in_a_copy_of_the_store_selects_no_side_until_it_is_posted_again() {
     network.advance_time(1000);
     assert_delivers(&network, 1, &block);
 }
+
+/// Restores node 1 from a copy in which `select_side` has chosen a side that was corrected later. That
+/// side then reaches the node, in the first start with the copy or after a further restart.
+fn assert_outdated_side_is_not_chosen(select_side: fn(&mut Network, &VerifiedAnnouncement)) {
+    let outdated = sign_edited(PRODUCER, 1, |it| it.witness_root = Hash([4; 32]));
+    for restart_count in 1..=2 {
+        let mut network = Network::configure_line(2).start();
+        select_side(&mut network, &outdated);
+        let backup = network.hosts[1].disk.clone();
+        network.restore_node(1, backup);
+        network.publish_block(sign_block(1));
+        for _ in 0..restart_count {
+            network.crash_node(1);
+            network.start_node(1);
+            network.update_schedule(1, &build_update(1, 1, 10, PRODUCER));
+            network.advance_time(5000);
+            assert!(!network.hosts[1].disk.has_lost_data);
+        }
+        network.inject_announcement(0, 1, outdated);
+        network.advance_time(1000);
+        assert!(!network.is_accepted(1, &outdated), "restart_count is {restart_count}");
+        post_root(&mut network, 1, &sign_block(1));
+        network.advance_time(1000);
+        assert_delivers(&network, 1, &sign_block(1));
+    }
+}
+
+#[test]
+fn root_in_a_copy_of_the_store_selects_no_side_after_a_further_restart() {
+    assert_outdated_side_is_not_chosen(|network, side| post_root(network, 1, side));
+}
+
+#[test]
+fn pin_in_a_copy_of_the_store_selects_no_side() {
+    assert_outdated_side_is_not_chosen(|network, side| {
+        let proof = Equivocation { first: *sign_block(1), second: *sign_conflict(1) };
+        let frame = Frame::Store(StoreMessage::Equivocation(Box::new(proof)));
+        network.inject_frame(0, 1, frame).unwrap();
+        let pin = Pin { witness_root: side.commitment.witness_root, witness_len: None };
+        network
+            .call_store(1, |store, now| store.pin_commitment(now, get_block(side), pin))
+            .unwrap();
+    });
+}
+
+#[test]
+fn root_that_is_posted_again_to_a_copy_of_the_store_survives_a_restart() {
+    let (mut network, block) = (Network::configure_line(2).start(), sign_block(1));
+    post_root(&mut network, 1, &block);
+    let backup = network.hosts[1].disk.clone();
+    network.restore_node(1, backup);
+    network.start_node(1);
+    post_root(&mut network, 1, &block);
+    network.update_schedule(1, &build_update(1, 1, 10, PRODUCER));
+    network.advance_time(5000);
+    network.restart_node(1);
+    let header_root = network.get_store(1).get_header_root(get_block(&block));
+    assert_eq!(header_root, Some(block.commitment.witness_root));
+}
