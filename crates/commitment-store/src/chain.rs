@@ -57,6 +57,10 @@ pub(crate) struct Chain {
     recent_headers: VecDeque<CommitmentKey>,
     /// `None` while headers are stale or absent.
     fresh_until: Option<Timestamp>,
+    /// The recent announcements near the latest header, each with its expiry.
+    announced_until: BTreeMap<CommitmentKey, Timestamp>,
+    /// The height and the expiry of the last block whose header and announcement arrived together.
+    live_block: Option<(u64, Timestamp)>,
 }
 
 impl Chain {
@@ -71,6 +75,8 @@ impl Chain {
             header_count_max,
             recent_headers,
             fresh_until: None,
+            announced_until: BTreeMap::new(),
+            live_block: None,
         }
     }
 
@@ -204,7 +210,22 @@ impl Chain {
         self.recent_headers.push_front(key);
         self.recent_headers.truncate(RECENT_HEADER_COUNT);
         self.fresh_until = Some(now + HEADER_STALE_US);
+        self.update_live_block(now, &key);
         true
+    }
+
+    /// Records a new commitment that was announced or published, and not requested.
+    pub fn record_announcement(&mut self, now: Timestamp, key: CommitmentKey) {
+        if self.is_near_header(&key) {
+            self.announced_until.insert(key, now + HEADER_STALE_US);
+            self.update_live_block(now, &key);
+        }
+    }
+
+    fn update_live_block(&mut self, now: Timestamp, key: &CommitmentKey) {
+        if self.recent_headers.contains(key) && self.announced_until.remove(key).is_some() {
+            self.live_block = Some((key.height, now + HEADER_STALE_US));
+        }
     }
 
     pub fn remove_header(&mut self, block: BlockId) {
@@ -220,6 +241,8 @@ impl Chain {
 
     pub fn handle_timeout(&mut self, now: Timestamp) {
         self.fresh_until.take_if(|until| now >= *until);
+        self.live_block.take_if(|(_, until)| now >= *until);
+        self.announced_until.retain(|_, until| now < *until);
     }
 
     pub fn has_header(&self, key: &CommitmentKey) -> bool {
@@ -281,6 +304,12 @@ impl Chain {
 
     pub fn get_fresh_header_height(&self) -> Option<u64> {
         self.fresh_until.and(self.get_header_height())
+    }
+
+    /// Returns the chain's height, if the headers show it. Those of a validator that replays the chain are
+    /// fresh too, but arrive long after their announcements.
+    pub fn get_tip_height(&self) -> Option<u64> {
+        Some(self.get_fresh_header_height()?.max(self.live_block?.0))
     }
 
     /// Returns true if a header names `key`, or its height is close to the latest header's.

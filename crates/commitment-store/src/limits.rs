@@ -13,7 +13,7 @@ pub const UNSCHEDULED_ANNOUNCEMENTS_MAX: usize = 4096;
 /// Block hashes without a header per (height, signer). Further ones wait for their headers, unless they
 /// are announced near the latest header and at least 1 s apart.
 pub const BLOCKS_PER_HEIGHT_MAX: usize = 4;
-/// The same at a sentry without fresh headers, whose private peers have no other source.
+/// The same at a sentry whose headers do not show the tip, whose private peers have no other source.
 pub const SENTRY_BLOCKS_PER_HEIGHT_MAX: usize = 1024;
 /// The highest restored commitments, which a start verifies. Lower ones are verified at their first
 /// use, or else at the following rate, which takes 3 ms of each 50 ms.
@@ -35,7 +35,7 @@ pub const NEAR_HEIGHT_COUNT: u64 = 16;
 /// refused, and requested again later. Catch-up is exempt.
 pub const SIGNER_BURST_COMMITMENTS: u64 = 1024;
 pub const SIGNER_COMMITMENTS_PER_S: u64 = 16;
-/// One signer's commitments far above a fresh header. Further ones wait for their headers.
+/// One signer's commitments far above the tip, while the headers show it. Further ones wait for their headers.
 pub const EARLY_COMMITMENTS_MAX: usize = 2048;
 /// One signer's proofs, and commitments from reconciliation, that are forwarded. At zero, a proof
 /// waits, and peers learn of a commitment by their own reconciliation.

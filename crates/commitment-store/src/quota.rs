@@ -27,7 +27,7 @@ struct Signer {
     /// announcements therefore cannot use up the budget of the signer's next block.
     budgets: [TokenBucket<SIGNER_BURST_COMMITMENTS, SIGNER_COMMITMENTS_PER_S>; 2],
     forward_budget: TokenBucket<FORWARD_BURST_COMMITMENTS, FORWARD_COMMITMENTS_PER_S>,
-    /// Blocks that were admitted far above a fresh header.
+    /// Blocks that were admitted far above the tip.
     early_blocks: BTreeSet<BlockId>,
     expired_height: Option<u64>,
 }
@@ -54,7 +54,7 @@ impl Quota {
     /// Returns true if the signer may add the new, scheduled `key` now, which is not exempt from the quota.
     pub fn has_budget(&mut self, now: Timestamp, chain: &Chain, key: &CommitmentKey) -> bool {
         let signer = self.signers.entry(key.producer).or_default();
-        let is_full = chain.get_fresh_header_height().is_some_and(|latest| {
+        let is_full = chain.get_tip_height().is_some_and(|latest| {
             let passed = ..=BlockId::build_last(latest);
             signer.early_blocks.extract_if(passed, |_| true).for_each(drop);
             key.height > latest && signer.early_blocks.len() >= EARLY_COMMITMENTS_MAX
@@ -93,7 +93,7 @@ impl Quota {
     pub fn charge_key(&mut self, now: Timestamp, chain: &Chain, key: &CommitmentKey) {
         let signer = self.signers.entry(key.producer).or_default();
         signer.budgets[signer.get_budget_index(key.height)].charge(now, 1);
-        if chain.get_fresh_header_height().is_some_and(|latest| key.height > latest) {
+        if chain.get_tip_height().is_some_and(|latest| key.height > latest) {
             signer.early_blocks.insert(key.get_block());
         }
     }

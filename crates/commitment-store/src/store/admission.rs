@@ -85,7 +85,7 @@ impl CommitmentStore {
     }
 
     fn exceeds_sibling_limit(&self, key: &CommitmentKey) -> bool {
-        let count_max = match self.is_sentry && self.chain.get_fresh_header_height().is_none() {
+        let count_max = match self.is_sentry && self.chain.get_tip_height().is_none() {
             true => SENTRY_BLOCKS_PER_HEIGHT_MAX,
             false => BLOCKS_PER_HEIGHT_MAX,
         };
@@ -96,7 +96,7 @@ impl CommitmentStore {
     /// Near a stale header, a sentry admits `SENTRY_BLOCKS_PER_HEIGHT_MAX` siblings, and exempts only the first.
     pub(super) fn is_quota_exempt(&self, key: &CommitmentKey) -> bool {
         let is_excess_sibling = self.is_sentry
-            && self.chain.get_fresh_header_height().is_none()
+            && self.chain.get_tip_height().is_none()
             && self.has_unconfirmed_siblings(key, BLOCKS_PER_HEIGHT_MAX);
         self.chain.is_near_header(key) && !is_excess_sibling
     }
@@ -154,7 +154,7 @@ impl CommitmentStore {
                         Some(key.height.min(repair.refused_height.unwrap_or(u64::MAX)));
                 }
                 // Otherwise the header causes a query.
-                if self.chain.get_fresh_header_height().is_none() {
+                if self.chain.get_tip_height().is_none() {
                     repair.queue_retry(now, Heights::from_height(key.height));
                 }
             }
@@ -231,6 +231,7 @@ impl CommitmentStore {
             None => {
                 if channel == Channel::Flood {
                     self.client.record_announcement(key);
+                    self.chain.record_announcement(now, key);
                 }
                 let should_forward = (channel == Channel::Flood
                     || self.quota.try_charge_forward(now, &self.chain, &key))

@@ -9,7 +9,7 @@ use crate::heights::Heights;
 use crate::sync::SyncState;
 use crate::*;
 
-/// Heights above a fresh header that a ready node repairs on connect. One signer can have filled
+/// Heights above the tip that a ready node repairs on connect. One signer can have filled
 /// the heights beyond them, and a header recovers any of those.
 const CONNECT_HEIGHT_COUNT: u64 = 256;
 
@@ -29,7 +29,7 @@ macro_rules! borrow_sync_state {
 impl CommitmentStore {
     pub fn add_peer(&mut self, now: Timestamp, peer: PeerKey, identity: PublicKey) {
         self.catch_up.set_connected(identity, true);
-        let last_height = (self.chain.get_fresh_header_height())
+        let last_height = (self.chain.get_tip_height())
             .map_or(u64::MAX, |height| height.saturating_add(CONNECT_HEIGHT_COUNT));
         // Before readiness, catch-up covers the other heights.
         let heights = match self.catch_up.is_ready() {

@@ -193,6 +193,7 @@ impl CommitmentStore {
         if self.table.get_entry(&key).is_none() && !self.is_excluded(&announcement) {
             self.make_room(now);
             self.client.record_announcement(key);
+            self.chain.record_announcement(now, key);
             self.add_choice(announcement, None, true, true);
         }
         let choice = self.table.get_choice_mut(&key);

@@ -97,7 +97,7 @@ impl Repair {
         {
             next_block = turn.first_height.checked_sub(1).map(BlockId::build_last);
             // Otherwise the header causes a query.
-            if chain.get_fresh_header_height().is_none() {
+            if chain.get_tip_height().is_none() {
                 let first_height = turn.first_height.max(cursor.first_height).min(height);
                 self.queue_retry(now, Heights::new(first_height, height));
             }

@@ -153,16 +153,21 @@ fn replay_of_old_announcements_does_not_use_the_quota_of_the_next_block() {
 }
 
 #[test]
-fn signer_that_keeps_to_its_rate_does_not_fill_a_store_with_fresh_headers() {
+fn signer_that_keeps_to_its_rate_does_not_fill_a_store_at_the_tip() {
     let mut network = Network::configure_line(2).start();
     for index in 0..90 {
+        // The header precedes the announcement in the first half, and follows it in the second.
+        if index < 45 {
+            network.add_header(1, &sign_block(1 + index));
+        }
+        network.publish_block(sign_block(1 + index));
         network.add_header(1, &sign_block(1 + index));
         (0..40).for_each(|offset| {
             _ = network.inject_announcement(0, 1, sign_block(1000 + 40 * index + offset))
         });
         network.advance_time(5000);
     }
-    assert_eq!(network.get_store(1).count_commitments(), limits::EARLY_COMMITMENTS_MAX);
+    assert_eq!(network.get_store(1).count_commitments(), 90 + limits::EARLY_COMMITMENTS_MAX);
 }
 
 #[test]

@@ -141,3 +141,60 @@ fn catch_up_forwards_a_bounded_number_of_commitments_of_all_signers() {
     // A peer's budget for control frames holds about 2,400 announcements.
     assert!(forwarded_count <= 2400, "forwarded_count is {forwarded_count}");
 }
+
+/// Gives node 1 the header of a validator that replays the chain, and waits 1 s.
+fn replay_header(network: &mut Network, height: u64) {
+    network.add_header(1, &sign_sibling(height, 0));
+    network.advance_time(1000);
+}
+
+#[test]
+fn node_with_lagging_headers_recovers_the_blocks_of_an_outage() {
+    // The longer outage exceeds the signer's burst.
+    for block_count in [1, 1400] {
+        let mut network = Network::configure_line(2).start();
+        replay_header(&mut network, 1);
+        network.disconnect_nodes(0, 1);
+        for block in (5000..5000 + block_count).map(sign_block) {
+            network.call_store(0, |store, now| store.add_own_announcement(now, block));
+        }
+        network.connect_nodes(0, 1);
+        (2..60).for_each(|height| replay_header(&mut network, height));
+        assert_eq!(network.get_store(1).count_commitments() as u64, block_count);
+    }
+}
+
+#[test]
+fn node_whose_validator_goes_back_from_the_tip_recovers_the_block_of_an_outage() {
+    let mut network = Network::configure_line(2).start();
+    network.add_header(1, &sign_block(5000));
+    network.publish_block(sign_block(5000));
+    replay_header(&mut network, 1);
+    network.disconnect_nodes(0, 1);
+    network.publish_block(sign_block(5001));
+    network.connect_nodes(0, 1);
+    replay_header(&mut network, 2);
+    assert!(network.is_accepted(1, &sign_block(5001)));
+}
+
+#[test]
+fn node_with_lagging_headers_relays_every_live_block_of_one_key() {
+    let mut network = Network::configure_line(3).start();
+    for index in 0..220 {
+        (0..10).for_each(|offset| network.publish_block(sign_block(5000 + 10 * index + offset)));
+        replay_header(&mut network, 1 + index);
+    }
+    assert_eq!(network.get_store(2).count_commitments(), 2200);
+}
+
+#[test]
+fn sentry_with_lagging_headers_relays_many_blocks_of_one_height() {
+    let mut network = Network::configure_line(2);
+    network.hosts[1].config.private_peers.insert(get_identity(0));
+    let mut network = network.start();
+    for index in 0..8 {
+        replay_header(&mut network, 1 + u64::from(index));
+        network.publish_block(sign_sibling(5000, index));
+    }
+    assert_eq!(network.get_store(1).count_commitments(), 8);
+}
