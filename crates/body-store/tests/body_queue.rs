@@ -1,6 +1,6 @@
 //! A queue with its two threads on a temporary directory, and a host that records its reports.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -64,6 +64,7 @@ enum Report {
 struct CoreState {
     finalized_height: Option<u64>,
     role: Role,
+    unreadable_ids: BTreeSet<CommitmentId>,
     announcements: BTreeMap<CommitmentId, VerifiedAnnouncement>,
     memory_cache: BTreeMap<CommitmentId, Vec<VerifiedChunk>>,
 }
@@ -100,6 +101,7 @@ impl BodyHost for Host {
     }
 
     fn report_stored_body(&self, id: CommitmentId) {
+        self.core.lock().unreadable_ids.remove(&id);
         self.reports.send(Report::Stored(id.height)).unwrap();
     }
 
@@ -108,7 +110,10 @@ impl BodyHost for Host {
     }
 
     fn report_unreadable_body(&self, id: CommitmentId) {
-        self.reports.send(Report::Unreadable(id.height)).unwrap();
+        // The queue repeats a report if the test has changed the state meanwhile.
+        if self.core.lock().unreadable_ids.insert(id) {
+            self.reports.send(Report::Unreadable(id.height)).unwrap();
+        }
     }
 
     fn report_loaded_chunk(&self, id: CommitmentId, _index: u32, chunk: Option<RawChunk>) {
@@ -193,7 +198,7 @@ impl Store {
     fn assert_serves(&self, body: &Body) {
         for chunk in &body.chunks {
             self.queue.queue_read(body.id, chunk.get_index());
-            self.assert_reports([Report::Loaded(body.id.height, Some(chunk.to_raw()))]);
+            self.wait_for_report(Report::Loaded(body.id.height, Some(chunk.to_raw())));
         }
     }
 

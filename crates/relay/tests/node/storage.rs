@@ -325,6 +325,19 @@ async fn keeps_a_body_that_a_peer_requests_while_no_descriptor_is_free() {
 }
 
 #[tokio::test]
+async fn stops_in_time_while_a_read_for_a_peer_waits_for_a_descriptor() {
+    let block = Block::generate(1, WITNESS_LEN);
+    let (mut network, mut connection) = restart_after_publish(&block).await;
+    let limit = Rlimit { current: Some(0), ..getrlimit(Resource::Nofile) };
+    prlimit(Some(network[0].get_pid()), Resource::Nofile, limit).unwrap();
+    let id = block.sign(&get_producer_key()).0.commitment.compute_id();
+    connection.send_message(build_request(id, vec![0])).await;
+    network[0].wait_for_log("cannot load a chunk").await;
+    network[0].stop().await;
+    assert!(!network[0].read_log().contains("stopping with unfinished writes"));
+}
+
+#[tokio::test]
 async fn keeps_a_stored_body_when_publishing_it_again_fails() {
     let mut network = Network::create(1);
     let (node, block) = (&mut network[0], Block::generate(1, 8 << 20));
