@@ -7,7 +7,7 @@ use witness_wire::{CatchUpRequest, SyncReply};
 use super::admission::Channel;
 use crate::height_set::HeightSet;
 use crate::heights::Heights;
-use crate::limits::{COMMITMENTS_MAX, SEGMENT_TURNS_MAX, SYNC_DIGESTS_MAX};
+use crate::limits::{BLOCKS_PER_HEIGHT_MAX, COMMITMENTS_MAX, SEGMENT_TURNS_MAX, SYNC_DIGESTS_MAX};
 use crate::*;
 
 /// An archive surveys at least this many final heights: half of those that its peers have tombstones for.
@@ -141,11 +141,14 @@ impl CommitmentStore {
         Ok(has_news)
     }
 
+    /// A former producer can sign further blocks at any time, so a surveyed height admits few of them.
     fn is_new_final_key(&self, key: &CommitmentKey) -> bool {
         self.chain.is_finalized(key.height)
             && self.chain.is_scheduled(key)
             && self.table.get_entry(key).is_none()
             && !self.is_excess_sibling(key)
+            && (self.is_survey_pending(key.height)
+                || !self.has_unconfirmed_siblings(key, BLOCKS_PER_HEIGHT_MAX))
     }
 
     fn receive_surveyed_announcement(

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use witness_commitment_store::limits::SCHEDULE_TURNS_MAX;
+use witness_commitment_store::limits::{BLOCKS_PER_HEIGHT_MAX, SCHEDULE_TURNS_MAX};
 
 use crate::harness::*;
 use crate::history::{
@@ -302,4 +302,17 @@ fn signed_block_without_a_body_is_missing_until_a_final_header_names_another() {
     assert_eq!(get_missing_count(&network), Some(1));
     network.submit_header(ARCHIVE, &block);
     assert_eq!(get_missing_count(&network), Some(0));
+}
+
+#[test]
+fn former_producer_adds_few_blocks_to_a_surveyed_height() {
+    let (mut network, blocks) = (start_with_archive(), generate_blocks(1, KIB));
+    publish_blocks(&mut network, &blocks);
+    (0..3).for_each(|node| finalize_height(&mut network, node, 1));
+    assert_completes(&mut network, &blocks);
+    network.crash_node(PRODUCER);
+    (1..=40).for_each(|index| store_block(&mut network, PRODUCER, &blocks[0].build_sibling(index)));
+    network.start_node(PRODUCER);
+    network.advance_time(60_000);
+    assert_eq!(network.hosts[ARCHIVE].stored_bodies.len(), 1 + BLOCKS_PER_HEIGHT_MAX);
 }

@@ -14,8 +14,8 @@ use crate::inode_identity::{
     InodeIdentity, list_matching_identities, read_inode_identity, read_subvolume_id,
 };
 
-/// Covers the tables, the encoding of records and the body files. Raise it for every new kind or
-/// field of a record, so that earlier releases refuse the store.
+/// Covers the tables, the encoding of records and the body files. Raise it for every new field of a
+/// record, so that earlier releases refuse the store. They refuse an unknown kind of record anyway.
 pub(crate) const FORMAT_VERSION: u64 = 3;
 
 /// It has neither `row_checksum` nor `inode_hash`, and is converted when it is opened.
