@@ -61,8 +61,8 @@ impl Api {
         Ok(not_applied)
     }
 
-    /// Like [`Self::merge_view`], with finality raised in steps. It releases `view_lock` once the rest of
-    /// `update` has applied, and returns when all is on disk.
+    /// Like [`Self::merge_view`], which comes first. Most of a long list of headers follows in batches, and
+    /// then, without `view_lock`, the rest of a long rise of finality. Returns when all is on disk.
     async fn update_chain(
         &self,
         view_guard: OwnedMutexGuard<()>,
@@ -73,16 +73,21 @@ impl Api {
         let finality = ChainView { roster_version: None, ..update.with_turns(Vec::new()) };
         let engine = &self.relay.engine;
         let find_step = || engine.query_node(|node| find_finality_step(node, &finality));
+        let mut later_headers = Vec::new();
         // A higher epoch removes the headers that precede it, so it takes all in one hold of the core's lock.
-        if (headers.len() > HEADERS_PER_UPDATE || find_step().is_some())
-            && engine.query_node(|node| node.get_chain_view().epoch) == update.epoch
-        {
-            engine.query_node(|node| node.check_chain_update(&update))?;
-            // Every root precedes the view, which lets an emptied relay make choices.
-            self.add_headers(update.epoch, &std::mem::take(&mut headers)).await?;
-            update.finalized_height = find_step().or(update.finalized_height);
+        if engine.query_node(|node| node.get_chain_view().epoch) == update.epoch {
+            if headers.len() > HEADERS_PER_UPDATE {
+                let index =
+                    engine.query_node(|node| headers.iter().rposition(|it| needs_view(node, it)));
+                later_headers = headers.split_off(index.map_or(0, |index| index + 1));
+            }
+            if let Some(height) = find_step() {
+                engine.query_node(|node| node.check_chain_update(&update))?;
+                update.finalized_height = Some(height);
+            }
         }
         let not_applied = self.merge_view(&update, headers, may_raise_epoch)?;
+        self.add_headers(update.epoch, &later_headers).await?;
         drop(view_guard);
         while update.finalized_height != finality.finalized_height {
             // The last step reports the error.
@@ -160,6 +165,16 @@ impl Api {
         }
         Ok(has_correction)
     }
+}
+
+/// Returns true if `header` must apply in one step with its view: it replaces another header, or the view may
+/// let the node choose against its root.
+fn needs_view(node: &RelayNode, header: &PostedHeader) -> bool {
+    let may_permit_choice = || {
+        node.get_producer(header.height) != Some(header.producer)
+            || node.get_waiting_for(header.height).is_some()
+    };
+    node.is_header_correction(header) || (header.witness_root.is_some() && may_permit_choice())
 }
 
 /// Returns the next finality on the way to that of `view`, unless one commit can reach it.

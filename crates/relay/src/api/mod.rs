@@ -92,7 +92,7 @@ struct Api {
     disk_read_slots: Arc<Semaphore>,
     read_ahead_slots: Arc<Semaphore>,
     sync_slots: Arc<Semaphore>,
-    /// Held from the validation of a chain view until it has applied.
+    /// Held until a chain view and all its headers have applied.
     view_lock: Arc<tokio::sync::Mutex<()>>,
     header_corrections: HeaderCorrections,
     read_priority: ReadPriority,

@@ -264,3 +264,17 @@ async fn last_event_of_a_block_without_a_commitment_follows_finality() {
     node.roll_back(1).await;
     wait_for_state(WitnessState::AwaitingCommitment).await;
 }
+
+#[tokio::test]
+async fn no_header_of_a_view_precedes_its_turns() {
+    let (network, block) = (Network::start_line(1).await, Block::generate(1, 10));
+    let (node, mut view) = (&network[0], build_view(0, None));
+    view.turns[0].version = 2;
+    let (client, headers) = (&node.client, build_headers(&block, 30_000));
+    let has_header = async || client.get_status().await.unwrap().header_height.is_some();
+    tokio::select! {
+        result = client.put_chain_with_headers(view.clone(), headers) => drop(result.unwrap()),
+        () = wait_until("a header has applied", has_header) => {}
+    }
+    assert_eq!(client.get_chain().await.unwrap().view, view);
+}
