@@ -198,9 +198,9 @@ async fn view_applies_wholly_although_its_client_resets_the_connection() {
     wait_until("a header has applied", async || get_status().await.header_height.is_some()).await;
     stream.set_zero_linger().unwrap();
     drop(stream);
-    wait_until("the view has applied", async || get_status().await.finalized_height == Some(5000))
-        .await;
-    assert_eq!(get_status().await.header_height, Some(30_000));
+    let has_last_header = async || get_status().await.header_height == Some(30_000);
+    wait_until("the last header has applied", has_last_header).await;
+    assert_eq!(get_status().await.finalized_height, Some(5000));
 }
 
 #[tokio::test]
