@@ -33,7 +33,7 @@ After a loss, the wait for every node and the refusal at a peer's final heights 
 
 - **A plain timeout** contradicts `no_sequence_of_commands_lets_nodes_that_know_of_their_loss_sign_again`, and would sign after the likeliest mistake: `key import --min-height 0` for a lost record.
 - **Trusting only records that were never imported** leaves the bug in a real restore, where every record is replaced.
-- **Kept:** both waits end after 10 s if the records are *credible*. A record is, unless it is missing, or is empty and comes from `--min-height 0`. A relay decides that at its start.
+- **Kept:** both waits end after 10 s if the records are *credible*. A record is, unless it is missing, or is empty and comes from `--min-height 0`. A relay checks that every second.
   A separate signer's records count as credible, because the relay's loss says nothing about them.
 
 Accepting needs no record, but only a block that the validator cannot have read: one above its highest header in the first second. Below that, the wait stays without a timeout.

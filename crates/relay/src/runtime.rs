@@ -48,7 +48,7 @@ use crate::metrics::Metrics;
 use crate::panics::{spawn_blocking, spawn_task};
 use crate::query;
 use crate::segment_probe::restore_full_segments;
-use crate::signer::Signers;
+use crate::signer::{Signers, track_record_credibility};
 use crate::sockets::listen_on;
 use crate::state::RelayState;
 use crate::storage::{FLUSH_TIMEOUT, RelayBodyHost, Storage};
@@ -207,6 +207,7 @@ async fn serve_until_stop(
     relay.connector.get_runtime().spawn(watch_future(queries));
     relay.connector.get_runtime().spawn(watch_future(restore_full_segments(relay.clone())));
     spawn_task(warn_until_ready(relay.clone()));
+    spawn_task(track_record_credibility(relay.clone()));
     let workers = Workers::start(&relay, driver, stop_signal)?;
 
     tokio::select! {
@@ -372,7 +373,6 @@ fn open_relay(
         build_node_config(config, files, signers.list_producers()),
         stored,
     );
-    node.set_has_credible_records(signers.has_credible_records());
     let retention_blocks = config.storage.retention_blocks.map(u64::from);
     node.configure_history(clock.get_time(), retention_blocks, body_cache.is_archive());
     let engine = match wrapper {

@@ -75,9 +75,9 @@ impl CommitmentStore {
     }
 
     /// States that the signing records of this node's keys show what those have signed, so that a signature
-    /// does not wait without end for peers that are down or report another finality. Call it after `new`.
+    /// does not wait without end for peers that are down or report another finality.
     pub fn set_has_credible_records(&mut self, has_credible_records: bool) {
-        self.catch_up.recovery.has_credible_records = has_credible_records;
+        self.catch_up.set_has_credible_records(has_credible_records);
     }
 
     /// Makes a banned `identity` count like a peer that has never replied.

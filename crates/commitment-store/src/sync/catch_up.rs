@@ -151,6 +151,11 @@ impl CatchUp {
         self.tallies.needs_ready_peer = needs_ready_peer;
     }
 
+    pub fn set_has_credible_records(&mut self, is_credible: bool) {
+        let was_credible = std::mem::replace(&mut self.recovery.has_credible_records, is_credible);
+        self.tallies.is_changed |= was_credible != is_credible;
+    }
+
     pub fn set_pending_peers(&mut self, identities: &BTreeSet<PublicKey>) {
         identities.iter().for_each(|identity| self.tallies.update_peer(*identity, |_| {}));
         self.tallies.update_peers(|identity, peer| peer.is_pending = identities.contains(identity));

@@ -39,6 +39,17 @@ fn start_record_refresh(records: &SigningRecords) {
     }
 }
 
+/// Tells catch-up whether it may rely on the signing records, which `key import` replaces without a restart.
+pub(crate) async fn track_record_credibility(relay: Arc<crate::state::RelayState>) {
+    loop {
+        let is_credible = relay.signers.has_credible_records();
+        relay
+            .engine
+            .call_engine(|engine, _| engine.get_node_mut().set_has_credible_records(is_credible));
+        tokio::time::sleep(REFRESH_INTERVAL).await;
+    }
+}
+
 /// Call it at a stop: if a record was just removed, only memory has its entries.
 async fn flush_records(records: &SigningRecords) {
     let flushes =
@@ -127,7 +138,7 @@ impl Signers {
     }
 
     /// A signer process has a disk of its own, so a loss at this relay says nothing against its records.
-    pub(crate) fn has_credible_records(&self) -> bool {
+    fn has_credible_records(&self) -> bool {
         self.records.values().all(|record| record.is_credible())
     }
 

@@ -8,8 +8,9 @@ use futures_util::future::join_all;
 use rustix::process::Signal;
 use witness_client::types::PostedHeader;
 
+use crate::durability::run_command;
 use crate::signer::try_publish;
-use crate::signing_records::{replace_with_empty_record, sign_block};
+use crate::signing_records::{remove_records, replace_with_empty_record, sign_block};
 use crate::support::peer::TestPeer;
 use crate::support::*;
 
@@ -131,6 +132,11 @@ async fn wiped_node_delivers_no_second_witness_that_most_of_its_peers_have_misse
 
 #[tokio::test]
 async fn restored_network_continues_while_one_node_is_down() {
+    join_all([false, true].map(assert_restored_network_continues)).await;
+}
+
+/// With `is_record_lost`, the operator replaces the signing record while the relay runs.
+async fn assert_restored_network_continues(is_record_lost: bool) {
     let (mut network, block) = (Network::create_managed(6, &["eu"]), Block::generate(1, 10));
     network.start_all().await;
     for node in &mut network.nodes {
@@ -138,7 +144,18 @@ async fn restored_network_continues_while_one_node_is_down() {
         fs::remove_dir_all(node.get_data_directory()).unwrap();
     }
     let running = &mut network.nodes[..5];
-    join_all(running.iter_mut().map(TestNode::start_ready)).await;
+    if is_record_lost {
+        remove_records(&running[0].directory);
+    }
+    for node in running.iter_mut() {
+        node.start().await;
+        node.client.put_schedule(&build_schedule()).await.unwrap();
+    }
+    if is_record_lost {
+        run_command(&running[0], "key import --min-height 1").unwrap();
+    }
+    wait_until("the key can sign", async || running[0].client.check_readiness().await.is_ok())
+        .await;
     running[0].publish_witness(&block).await.unwrap();
     join_all(running.iter().map(|node| node.assert_delivers(&block))).await;
 }
