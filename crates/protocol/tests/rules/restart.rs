@@ -635,7 +635,7 @@ fn restarted_node_is_not_sent_the_live_blocks_that_it_has_stored() {
 }
 
 #[test]
-fn stored_body_of_a_choice_that_catch_up_discards_is_deleted() {
+fn stored_body_of_a_choice_that_catch_up_discards_stays_without_a_commitment() {
     let mut network = Network::start_line(3);
     let block = Block::new(PRODUCER, 1, MIB);
     network.assert_on_time(&block);
@@ -652,10 +652,13 @@ fn stored_body_of_a_choice_that_catch_up_discards_is_deleted() {
     network.inject_message(0, 1, &Message::SyncReply(Box::new(build_empty_reply())));
     network.advance_time(2000);
     assert_eq!(network.get_state(1, &block), WitnessState::Equivocated);
-    assert_eq!(network.hosts[1].stored_bodies.len(), 0);
+    // The file may be the only copy of the side that a pin selects. Nothing is served without a choice.
+    let id = *network.hosts[1].stored_bodies.keys().next().expect("the file stays");
+    assert_eq!(network.get_node(1).find_announcement(&id), None);
 
     network.call_node(1, |node, now| node.set_finalized_height(now, 2000));
     assert_eq!(network.get_node(1).get_status().commitment_count, 0);
+    assert_eq!(network.hosts[1].stored_bodies.len(), 1);
 }
 
 #[test]
