@@ -13,15 +13,18 @@ use crate::table::Acceptance;
 use crate::*;
 
 impl CommitmentStore {
-    /// Returns the root that the header of `block` states, if it names the scheduled producer.
+    /// Returns the root that the header of `block` states, if it names the scheduled producer and is current.
     pub fn get_header_root(&self, block: BlockId) -> Option<Hash> {
-        self.chain.get_header_root(&self.chain.get_scheduled_key(block)?)
+        let key =
+            self.chain.get_scheduled_key(block).filter(|it| !self.may_be_outdated_root(it))?;
+        self.chain.get_header_root(&key)
     }
 
     /// Returns the difference between the header of `block` and the final choice.
     pub fn find_root_conflict(&self, block: BlockId) -> Option<RootConflict> {
-        let header_root = self.get_header_root(block)?;
-        let choice = self.table.get_choice(&self.chain.get_scheduled_key(block)?)?;
+        let key = self.chain.get_scheduled_key(block)?;
+        let (header_root, choice) =
+            (self.chain.get_header_root(&key)?, self.table.get_choice(&key)?);
         let accepted_root = choice.announcement.commitment.witness_root;
         (choice.acceptance != Acceptance::Tentative && accepted_root != header_root)
             .then_some(RootConflict { header_root, accepted_root })

@@ -26,10 +26,9 @@ impl CommitmentStore {
 
     /// Returns the token that lets the witness of `block` be given to the validator.
     pub fn get_deliverable(&self, block: BlockId) -> Option<Deliverable> {
-        let is_allowed = match self.get_header_root(block) {
-            Some(_) => self.find_root_conflict(block).is_none(),
-            None => self.has_header(block) && self.is_caught_up(block.height),
-        };
+        let is_allowed = self.has_header(block)
+            && self.find_root_conflict(block).is_none()
+            && (self.get_header_root(block).is_some() || self.is_caught_up(block.height));
         let accepted = self.get_accepted(block).filter(|_| is_allowed)?;
         let entry = self.table.get_entry(&accepted.get_commitment().into())?;
         (!entry.needs_pin()).then_some(Deliverable(accepted))

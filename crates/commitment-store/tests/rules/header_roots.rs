@@ -346,3 +346,18 @@ fn root_that_is_posted_again_to_a_copy_of_the_store_survives_a_restart() {
     let header_root = network.get_store(1).get_header_root(get_block(&block));
     assert_eq!(header_root, Some(block.commitment.witness_root));
 }
+
+#[test]
+fn root_in_a_copy_of_the_store_releases_no_witness_before_the_current_view() {
+    let (mut network, block) = (Network::configure_line(2).start(), sign_block(1));
+    post_root(&mut network, 1, &block);
+    network.publish_block(block);
+    assert_delivers(&network, 1, &block);
+    let backup = network.hosts[1].disk.clone();
+    network.restore_node(1, backup);
+    network.start_node(1);
+    // A failover may have replaced the producer since the backup.
+    assert_eq!(get_delivered(&network, 1, get_block(&block)), None);
+    post_root(&mut network, 1, &block);
+    assert_delivers(&network, 1, &block);
+}
