@@ -15,6 +15,8 @@ pub(crate) struct Connection {
     pub flood_message_count: u64,
     /// When the peer last served a chunk, or was last asked to reset its record of what it had served.
     pub served_at: Timestamp,
+    /// The credit in the node's latest report.
+    pub push_limit: u32,
 }
 
 #[derive(Default)]
@@ -39,6 +41,7 @@ impl Connections {
                     is_blocked: false,
                     flood_message_count: 0,
                     served_at: now,
+                    push_limit: 0,
                 };
                 self.open.insert(connection, state);
             }
@@ -66,6 +69,17 @@ impl Connections {
     pub fn dial_all(&mut self, now: Timestamp, identities: impl Iterator<Item = PublicKey>) {
         self.is_redialing = true;
         identities.for_each(|identity| self.schedule_redial(now, identity));
+    }
+
+    /// Dials `identity` once, unless it has a connection by then.
+    pub fn dial_once(&mut self, now: Timestamp, identity: PublicKey) {
+        if self.redials.iter().all(|(_, queued)| *queued != identity) {
+            self.redials.push_back((now + REDIAL_DELAY_US, identity));
+        }
+    }
+
+    pub fn find_connection(&self, identity: PublicKey) -> Option<(ConnectionId, &Connection)> {
+        self.open.iter().find(|(_, state)| state.identity == identity).map(|(id, it)| (*id, it))
     }
 
     /// Returns false if a dial is in progress. Its result then answers both callers.
@@ -101,8 +115,8 @@ impl Connections {
     }
 
     fn schedule_redial(&mut self, now: Timestamp, identity: PublicKey) {
-        if self.is_redialing && self.redials.iter().all(|(_, queued)| *queued != identity) {
-            self.redials.push_back((now + REDIAL_DELAY_US, identity));
+        if self.is_redialing {
+            self.dial_once(now, identity);
         }
     }
 }

@@ -4,13 +4,15 @@ use std::collections::VecDeque;
 
 use witness_commitment::{Commitment, PublicKey};
 use witness_protocol::wire::{
-    ChunkSummary, ExpectedChunk, Forecast, Offer, Reject, Request, get_frame_len,
+    ChunkSummary, ExpectedChunk, Forecast, LinkReport, LinkUse, Offer, Reject, Request,
+    get_frame_len,
 };
 use witness_protocol::{Action, ConnectionId, Engine, Event, Message, Node, Timestamp};
 use witness_scenario::Adversary;
 
 use crate::connections::Connections;
 use crate::flood::{FloodSource, build_progress};
+use crate::offers::FalseOffers;
 use crate::producer::FaultyProducer;
 use crate::{FaultConfig, FaultHandle, TamperScheme};
 
@@ -22,6 +24,8 @@ const FLOOD_IDLE_US: u64 = 20_000;
 const FORGERIES_PER_S: u64 = 20;
 /// How many excess commitments precede the real one: more than a peer keeps for one height.
 const LEADING_EXCESS_COUNT: usize = 16;
+/// Subtracted from each reported delay. It exceeds every real round trip.
+const FALSE_DELAY_US: u32 = 1_000_000;
 
 pub struct FaultyEngine<S: TamperScheme> {
     node: Node<S>,
@@ -29,6 +33,7 @@ pub struct FaultyEngine<S: TamperScheme> {
     adversary: Option<Adversary>,
     producer: FaultyProducer<S>,
     connections: Connections,
+    false_offers: FalseOffers,
     flood_source: FloodSource,
     flood_messages_per_s: u64,
     /// The earliest time of the next flood message, in nanoseconds.
@@ -47,6 +52,7 @@ impl<S: TamperScheme> FaultyEngine<S> {
             handle,
             adversary: None,
             connections: Connections::default(),
+            false_offers: FalseOffers::default(),
             flood_source: FloodSource::new(chain_id.clone(), config.producer_key.clone()),
             flood_messages_per_s: config.flood_messages_per_s,
             flood_at_ns: 0,
@@ -72,6 +78,12 @@ impl<S: TamperScheme> FaultyEngine<S> {
         }
         if let Message::Announce(announce) = message {
             self.claim_witness(now, connection, &announce.announcement.commitment);
+            self.start_false_offers(now, &announce.announcement.commitment);
+        }
+        if let Message::Chunk { progress, chunk, .. } = message
+            && let Some(state) = self.connections.open.get(&connection)
+        {
+            self.false_offers.acknowledge_chunk(state.identity, &progress.id, S::get_index(chunk));
         }
         match (self.adversary, &mut *message) {
             (Some(Adversary::FalsifyForecasts), Message::Request(_)) => return false,
@@ -98,6 +110,67 @@ impl<S: TamperScheme> FaultyEngine<S> {
         }
     }
 
+    /// Returns the identity of the roster node that signs with `producer`.
+    fn find_producer_node(&self, producer: &PublicKey) -> Option<PublicKey> {
+        let mut nodes = self.node.get_roster()?.nodes.iter();
+        nodes.find(|node| node.producers.contains(producer)).map(|node| node.identity)
+    }
+
+    /// Returns the node that this adversary keeps a connection to: the next height's producer.
+    fn find_dial_target(&self) -> Option<PublicKey> {
+        self.adversary
+            .filter(|it| FalseOffers::is_used_by(*it) || *it == Adversary::FalsifyRoundTrips)?;
+        let next_height = self.flood_source.get_latest().map_or(1, |(id, _)| id.height + 1);
+        self.find_producer_node(&self.node.get_schedule().get_producer(next_height)?)
+    }
+
+    fn is_dial_target(&self, connection: ConnectionId) -> bool {
+        let identity = self.connections.open.get(&connection).map(|state| state.identity);
+        identity.is_some() && identity == self.find_dial_target()
+    }
+
+    fn start_false_offers(&mut self, now: Timestamp, commitment: &Commitment) {
+        if self.adversary.is_some_and(FalseOffers::is_used_by)
+            && let Some(producer) = self.find_producer_node(&commitment.producer)
+        {
+            self.false_offers.add_witness(now, commitment, producer);
+        }
+    }
+
+    fn send_false_offers(&mut self, now: Timestamp) {
+        let Some(adversary) = self.adversary else { return };
+        for (producer, id, claimed) in self.false_offers.take_due_offers(now, adversary) {
+            if let Some((connection, state)) = self.connections.find_connection(producer) {
+                let mut progress = build_progress(now, id, claimed.summarize());
+                progress.link.push_limit = state.push_limit;
+                let offer = Offer { progress, is_query: false, is_stalled: false };
+                self.actions.push_back(Action::Send { connection, message: Message::Offer(offer) });
+            }
+        }
+    }
+
+    /// Alters the offers and the link report that `message` carries to `connection`.
+    fn alter_reports(&mut self, connection: ConnectionId, message: &mut Message<S::Raw>) {
+        if let Message::LinkUse(link_use) = message {
+            link_use.is_neighbor |= self.is_dial_target(connection);
+        }
+        let Some(state) = self.connections.open.get_mut(&connection) else { return };
+        let report: &mut LinkReport = match message {
+            Message::Heartbeat(report) => report,
+            Message::Offer(Offer { progress, .. })
+            | Message::Request(Request { progress, .. })
+            | Message::Chunk { progress, .. } => {
+                self.false_offers.alter_progress(state.identity, progress);
+                &mut progress.link
+            }
+            _ => return,
+        };
+        state.push_limit = report.push_limit;
+        if self.adversary == Some(Adversary::FalsifyRoundTrips) {
+            report.delay_us = report.delay_us.map(|it| it.wrapping_sub(FALSE_DELAY_US));
+        }
+    }
+
     /// Queues what is sent instead of the node's `message`.
     fn alter_outbound(
         &mut self,
@@ -120,6 +193,7 @@ impl<S: TamperScheme> FaultyEngine<S> {
         if !self.producer.alter_outbound(peer, &mut message) {
             return;
         }
+        self.alter_reports(connection, &mut message);
         match (self.adversary, &mut message) {
             (Some(Adversary::CorruptChunks), Message::Chunk { chunk, .. }) => {
                 *chunk = S::corrupt_chunk(chunk.clone());
@@ -129,6 +203,8 @@ impl<S: TamperScheme> FaultyEngine<S> {
                     Adversary::Withhold
                     | Adversary::DropChunks
                     | Adversary::FillSlots
+                    | Adversary::FakeSpread
+                    | Adversary::InvertOffers
                     | Adversary::FalsifyForecasts,
                 ),
                 Message::Chunk { .. },
@@ -270,6 +346,20 @@ impl<S: TamperScheme> Engine<S> for FaultyEngine<S> {
         }
         self.connections.is_redialing |= self.adversary == Some(Adversary::FloodInvalid);
         self.connections.observe_event(now, &event);
+        if matches!(event, Event::Timeout)
+            && let Some(identity) = self.find_dial_target()
+            && self.connections.find_connection(identity).is_none()
+        {
+            self.connections.dial_once(now, identity);
+        }
+        // The node closes a connection that it has not chosen, unless an origin uses it.
+        let kept_connection = match event {
+            Event::Connected { connection, .. }
+            | Event::Message { connection, message: Message::LinkUse(_) } => {
+                Some(connection).filter(|it| self.is_dial_target(*it))
+            }
+            _ => None,
+        };
         let is_passed_on = match &mut event {
             Event::Message { connection, message } => self.alter_inbound(now, *connection, message),
             Event::Publish { announcement, chunks } => {
@@ -283,6 +373,11 @@ impl<S: TamperScheme> Engine<S> for FaultyEngine<S> {
         if is_passed_on {
             self.node.handle_event(now, event);
         }
+        if let Some(connection) = kept_connection {
+            let link_use = LinkUse { is_origin: true, is_neighbor: true, ..LinkUse::default() };
+            let message = Message::LinkUse(link_use);
+            self.node.handle_event(now, Event::Message { connection, message });
+        }
         if is_new_connection && self.throttled_until.is_some() {
             self.set_throttle(now, self.throttled_until);
         }
@@ -292,6 +387,7 @@ impl<S: TamperScheme> Engine<S> for FaultyEngine<S> {
         if self.throttled_until.is_some_and(|until| until <= now) {
             self.set_throttle(now, None);
         }
+        self.send_false_offers(now);
         while self.actions.is_empty() {
             if let Some(action) = self.node.poll_action(now) {
                 self.alter_action(now, action);
@@ -311,10 +407,15 @@ impl<S: TamperScheme> Engine<S> for FaultyEngine<S> {
     fn poll_timeout(&self) -> Timestamp {
         let is_flooding = self.get_flood_interval_ns().is_some() && self.connections.has_writable();
         let flood_at = is_flooding.then(|| self.flood_at_ns / 1000 + FLOOD_BURST_US);
-        [flood_at, self.throttled_until, self.connections.get_redial_time()]
-            .into_iter()
-            .flatten()
-            .fold(self.node.poll_timeout(), Timestamp::min)
+        [
+            flood_at,
+            self.throttled_until,
+            self.connections.get_redial_time(),
+            self.false_offers.get_review_time(),
+        ]
+        .into_iter()
+        .flatten()
+        .fold(self.node.poll_timeout(), Timestamp::min)
     }
 
     fn get_node(&self) -> &Node<S> {

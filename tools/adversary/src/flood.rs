@@ -74,7 +74,11 @@ impl FloodSource {
             | Adversary::DropChunks
             | Adversary::Trickle { .. }
             | Adversary::FillSlots
-            | Adversary::FalsifyForecasts => None,
+            | Adversary::FalsifyForecasts
+            | Adversary::FakeSpread
+            | Adversary::InvertOffers
+            | Adversary::TrickleOffers
+            | Adversary::FalsifyRoundTrips => None,
             Adversary::ForgeAnnouncements => {
                 // The next height: this forgery precedes the real announcement.
                 let mut template = self.get_latest()?.1;
@@ -116,7 +120,7 @@ impl FloodSource {
         )
     }
 
-    fn get_latest(&self) -> Option<(CommitmentId, Announcement)> {
+    pub fn get_latest(&self) -> Option<(CommitmentId, Announcement)> {
         self.announcements.last_key_value().map(|(id, announcement)| (*id, *announcement))
     }
 

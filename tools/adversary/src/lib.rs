@@ -11,6 +11,7 @@ mod connections;
 mod engine;
 mod flood;
 mod handle;
+mod offers;
 mod producer;
 mod scheme;
 

@@ -81,6 +81,10 @@ pub enum Adversary {
     FloodRequests,
     FillSlots,
     FalsifyForecasts,
+    FakeSpread,
+    InvertOffers,
+    TrickleOffers,
+    FalsifyRoundTrips,
 }
 
 impl Fault {
@@ -121,6 +125,10 @@ impl Effect {
             Self::Adversary(Adversary::FloodRequests) => "flood_requests",
             Self::Adversary(Adversary::FillSlots) => "fill_slots",
             Self::Adversary(Adversary::FalsifyForecasts) => "falsify_forecasts",
+            Self::Adversary(Adversary::FakeSpread) => "fake_spread",
+            Self::Adversary(Adversary::InvertOffers) => "invert_offers",
+            Self::Adversary(Adversary::TrickleOffers) => "trickle_offers",
+            Self::Adversary(Adversary::FalsifyRoundTrips) => "falsify_round_trips",
         }
     }
 }
@@ -209,6 +217,10 @@ fn resolve_adversary(
         AdversaryKind::FloodRequests => Adversary::FloodRequests,
         AdversaryKind::FillSlots => Adversary::FillSlots,
         AdversaryKind::FalsifyForecasts => Adversary::FalsifyForecasts,
+        AdversaryKind::FakeSpread => Adversary::FakeSpread,
+        AdversaryKind::InvertOffers => Adversary::InvertOffers,
+        AdversaryKind::TrickleOffers => Adversary::TrickleOffers,
+        AdversaryKind::FalsifyRoundTrips => Adversary::FalsifyRoundTrips,
     };
     parameters.reject_unused()?;
     Ok(Disruption {

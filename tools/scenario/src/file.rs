@@ -319,6 +319,10 @@ pub enum AdversaryKind {
     FloodRequests,
     FillSlots,
     FalsifyForecasts,
+    FakeSpread,
+    InvertOffers,
+    TrickleOffers,
+    FalsifyRoundTrips,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
