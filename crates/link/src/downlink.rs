@@ -82,8 +82,11 @@ impl Downlink {
 
     /// `link` has just received a report, with `is_chunk` in a full chunk.
     pub fn record_transit(&mut self, link: &Link, is_chunk: bool, timing: &Timing) {
+        if !link.has_vote() {
+            return;
+        }
         let transit_us = link.get_queue_delay_us(INBOUND);
-        if link.has_vote() && link.get_heard_time() >= self.latest_frame.0 {
+        if link.get_heard_time() >= self.latest_frame.0 {
             self.latest_frame = (link.get_heard_time(), transit_us);
         }
         if is_chunk {

@@ -256,13 +256,19 @@ impl Link {
         if self.is_in_good_standing { self.policy.service_class } else { ServiceClass::Spare }
     }
 
-    /// Observers and peers in bad standing can report any delay, and outnumber the other peers.
-    pub(crate) fn has_vote(&self) -> bool {
+    /// Unsolicited peers, observers and peers in bad standing can report anything, and outnumber the others.
+    pub fn has_vote(&self) -> bool {
         !self.policy.is_unsolicited && self.get_service_class() != ServiceClass::Spare
     }
 
     pub fn get_measured_rtt_us(&self) -> Option<u64> {
         self.delay.get_rtt_us()
+    }
+
+    /// Returns the round trip of the frames, or the kernel's if the peer's reports understate it.
+    pub fn get_distance_us(&self) -> Option<u64> {
+        let socket_rtt_us = Some(self.socket_rtt_us).filter(|it| *it < u64::from(u32::MAX));
+        Some(self.delay.get_rtt_us()?.max(socket_rtt_us.unwrap_or(0)))
     }
 
     pub fn get_rtt_us(&self) -> u64 {

@@ -4,7 +4,7 @@ use witness_commitment::{CHUNK_LEN, PublicKey};
 use witness_link::{
     INBOUND, LinkPolicy, Links, OUTBOUND, REQUEST_RESERVE_COUNT, Timing, convert_rate,
 };
-use witness_primitives::{MIB, PeerKey, SECOND_US, Timestamp};
+use witness_primitives::{MIB, PeerKey, SECOND_US, SocketSample, Timestamp};
 use witness_wire::Extensions;
 
 const LINK_MBIT: u32 = 1000;
@@ -157,4 +157,13 @@ fn reconnecting_does_not_renew_the_padding_budget() {
         network.open_connection(0);
     }
     assert!((13 * MIB..15 * MIB).contains(&total_bytes), "{total_bytes}");
+}
+
+#[test]
+fn peer_cannot_claim_to_be_nearer_than_the_kernel_measures() {
+    let Network { now, timing, mut local, peers, .. } = Network::connect(1);
+    assert_eq!(local[peers[0]].get_distance_us(), Some(2 * ONE_WAY_US));
+    let sample = SocketSample { min_rtt_us: 5 * ONE_WAY_US, ..SocketSample::default() };
+    local.record_sample(now, peers[0], &sample, &timing);
+    assert_eq!(local[peers[0]].get_distance_us(), Some(5 * ONE_WAY_US));
 }

@@ -10,6 +10,7 @@ use witness_primitives::{
 };
 use witness_wire::{ChunkSet, HOLDINGS_PAGE_HEIGHT_COUNT, HoldingsReply, HoldingsRequest};
 
+const PAGE_LEN: u64 = HOLDINGS_PAGE_HEIGHT_COUNT as u64;
 /// A page is requested again at its first use after this time.
 const REFRESH_US: u64 = 5 * SECOND_US;
 /// After this time, a witness without a known holder no longer waits for a peer's page.
@@ -20,6 +21,9 @@ const PAGES_MAX: usize = 16;
 /// it sends one or `SILENCE_MEMORY_US` has passed.
 const SILENCE_US: u64 = 700 * MILLISECOND_US;
 const SILENCE_MEMORY_US: u64 = 30 * SECOND_US;
+/// A holder that has had no room for a request for this long is not awaited. Its debt is for requests
+/// that it has rejected or ignored.
+const DEBT_TIMEOUT_US: u64 = SECOND_US;
 /// Two batches of archives are dialed and asked in this time.
 const ARCHIVE_WAIT_US: u64 = 2 * SECOND_US;
 /// The archives are still connected for this long after they were needed.
@@ -35,6 +39,12 @@ struct Page {
     offsets: Option<ChunkSet>,
 }
 
+impl Page {
+    fn has_height(&self, height: u64) -> bool {
+        self.offsets.as_ref().is_some_and(|offsets| offsets.contains((height % PAGE_LEN) as u32))
+    }
+}
+
 #[derive(Debug, Default)]
 struct Peer {
     pages: BTreeMap<u64, Page>,
@@ -47,6 +57,8 @@ struct Peer {
     /// This node's requests for chunks that the replies have not paid for. The peer's provisional and
     /// control budgets have 640 KiB and 24 KiB/s, and the rest is for its other frames.
     unpaid_bytes: TokenBucket<{ 384 * KIB }, { 16 * KIB }>,
+    /// Since when every lookup has found `unpaid_bytes` in debt.
+    indebted_at: Option<Timestamp>,
 }
 
 /// The result of [`Holdings::find_holders`].
@@ -86,8 +98,7 @@ impl Holdings {
         height: u64,
         is_source: impl Fn(PeerKey) -> bool,
     ) -> Holders {
-        let page_len = u64::from(HOLDINGS_PAGE_HEIGHT_COUNT);
-        let (page_index, offset) = (height / page_len, (height % page_len) as u32);
+        let page_index = height / PAGE_LEN;
         let (mut holders, mut is_pending) = (Vec::new(), false);
         for (key, peer) in self.peers.iter_mut().filter(|(key, _)| is_source(*key)) {
             let is_due = |page: &Page| now >= page.requested_at + REFRESH_US;
@@ -104,9 +115,12 @@ impl Holdings {
                 }
             }
             let Some(page) = peer.pages.get(&page_index) else { continue };
-            match page.offsets.as_ref().is_some_and(|offsets| offsets.contains(offset)) {
-                true if peer.unpaid_bytes.get_debt_end() <= now => holders.push(key),
-                true => is_pending = true,
+            match page.has_height(height) {
+                true if peer.unpaid_bytes.get_debt_end() <= now => {
+                    peer.indebted_at = None;
+                    holders.push(key);
+                }
+                true => is_pending |= now < *peer.indebted_at.get_or_insert(now) + DEBT_TIMEOUT_US,
                 false => {
                     is_pending |= page.is_awaited && now < page.requested_at + REPLY_TIMEOUT_US
                 }
@@ -124,6 +138,12 @@ impl Holdings {
             true if is_pending => Holders::Pending,
             true => Holders::Unknown,
         }
+    }
+
+    /// Returns true if `peer` has claimed to hold a witness of `height`.
+    pub fn has_height(&self, peer: PeerKey, height: u64) -> bool {
+        let page = self.peers.get(peer).and_then(|it| it.pages.get(&(height / PAGE_LEN)));
+        page.is_some_and(|page| page.has_height(height))
     }
 
     /// Notes that the archives are needed. Returns true while their pages may still be on the way.
@@ -175,5 +195,27 @@ impl Holdings {
     /// Returns the lowest height that any peer has claimed to hold.
     pub fn find_oldest_height(&self) -> Option<u64> {
         self.peers.values().filter_map(|peer| peer.oldest_height).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use witness_wire::ChunkSummary;
+
+    use super::*;
+
+    #[test]
+    fn holder_whose_requests_bring_no_chunks_is_awaited_for_a_limited_time() {
+        let (mut holdings, peer) =
+            (Holdings::default(), slotmap::SlotMap::<PeerKey, ()>::with_key().insert(()));
+        holdings.add_peer(peer);
+        assert_eq!(holdings.find_holders(0, 1, |_| true), Holders::Pending);
+        let offsets = ChunkSummary::build_full(HOLDINGS_PAGE_HEIGHT_COUNT);
+        let reply = HoldingsReply { page_index: 0, oldest_height: None, offsets };
+        assert!(holdings.add_reply(peer, &reply));
+        assert_eq!(holdings.find_holders(0, 1, |_| true), Holders::Known(vec![peer]));
+        holdings.charge_request(0, peer, 4096 * KIB);
+        assert_eq!(holdings.find_holders(0, 1, |_| true), Holders::Pending);
+        assert_eq!(holdings.find_holders(DEBT_TIMEOUT_US, 1, |_| true), Holders::Unknown);
     }
 }

@@ -225,7 +225,7 @@ impl Topology {
         let build_view = |(peer, session): (PeerKey, &Session)| LinkView {
             identity: peers.get_identity(peer),
             role: peers.get_role(peer),
-            rtt_us: transfers.get_rtt_us(peer),
+            rtt_us: transfers.get_distance_us(peer),
             supplied_at: peers.get_useful_time(peer),
             remote_use: session.remote_use,
         };

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use witness_commitment::PublicKey;
+use witness_peers::PeerRole;
 use witness_primitives::Timestamp;
 use witness_transfer::{LinkPolicy, PushGroup};
 
@@ -34,9 +35,14 @@ impl Strategy for Mesh {
             downlink_share: (2.0 / peer_count as f64).min(1.0),
             ..LinkPolicy::default()
         };
+        let has_only_observers = view.links.iter().all(|link| link.role == PeerRole::Observer);
         let plan_link = |link: &LinkView| match plan_client_link(link) {
-            // A producer whose peers are all private has nobody else to scatter to.
-            Some(client) => LinkPolicy { is_scatter_target: peer_count == 0, ..client },
+            // A producer without mesh peers scatters to its private peers, or else to its observers.
+            Some(client) => {
+                let is_scatter_target =
+                    peer_count == 0 && (link.role != PeerRole::Observer || has_only_observers);
+                LinkPolicy { is_scatter_target, ..client }
+            }
             None => LinkPolicy { sends_forecasts: link.remote_use.accepts_forecasts, ..policy },
         };
         view.links.iter().map(|link| (plan_link(link), true)).collect()

@@ -73,7 +73,8 @@ impl Sample {
         };
     }
 
-    /// Chooses the members once the distances are known, and lets extra nodes expire.
+    /// Chooses the members once the distances are known, and lets extra nodes expire. `links` are
+    /// only those that this node has chosen, because any number of nodes can dial it with false delays.
     pub fn update_nodes(&mut self, now: Timestamp, regions: &Regions, links: &[LinkView]) {
         self.extra_nodes.retain(|_, added_at| now < *added_at + EXTRA_NODE_LIFETIME_US);
         if !self.members.is_empty() {

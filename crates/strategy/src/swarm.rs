@@ -15,7 +15,7 @@ use crate::regions::Regions;
 use crate::sample::{Sample, get_sample_len};
 use crate::search::Search;
 use crate::shares::Shares;
-use crate::{Shortfall, Strategy, View, plan_client_link};
+use crate::{LinkView, Shortfall, Strategy, View, plan_client_link};
 
 /// The nodes of its own region that each node dials.
 const OWN_REGION_DIAL_COUNT: f64 = 12.0;
@@ -228,6 +228,11 @@ impl Swarm {
         self.neighbors.contains(identity) || self.extra_neighbors.contains_key(identity)
     }
 
+    /// Returns true if this node or its operator has chosen the peer of `link` as a neighbor.
+    fn is_own_link(&self, link: &LinkView) -> bool {
+        link.role == PeerRole::Configured || self.is_own_neighbor(&link.identity)
+    }
+
     fn add_extra_neighbor(&mut self, now: Timestamp, identity: PublicKey, is_substitute: bool) {
         self.extra_neighbors.insert(identity, (now, is_substitute));
         if self.extra_neighbors.len() > EXTRA_NEIGHBORS_MAX {
@@ -314,7 +319,11 @@ impl Strategy for Swarm {
         });
         self.archives.remove_unused_targets(now, view.links);
         match view.is_origin {
-            true => self.sample.update_nodes(now, &self.regions, view.links),
+            true => {
+                let own_links = view.links.iter().filter(|link| self.is_own_link(link));
+                let own_links: Vec<_> = own_links.copied().collect();
+                self.sample.update_nodes(now, &self.regions, &own_links);
+            }
             false => self.sample.remove_all_nodes(),
         }
         self.neighbors
@@ -354,12 +363,12 @@ impl Strategy for Swarm {
         let regional_push_count = (pushed_count / push_count).min(REGIONAL_PUSH_COUNT_MAX)
             * typical_chunk_us as usize
             / own_chunk_us.max(typical_chunk_us).max(1) as usize;
-        let plan_link = |link: &crate::LinkView| {
+        let plan_link = |link: &LinkView| {
             if let Some(policy) = plan_client_link(link) {
                 return (policy, true);
             }
             let region = self.regions.find_region(&link.identity).unwrap_or(own_region);
-            let is_own = link.role == PeerRole::Configured || self.is_own_neighbor(&link.identity);
+            let is_own = self.is_own_link(link);
             let is_neighbor = is_own || link.remote_use.is_neighbor;
             inbound_counts[region] += f64::from(u8::from(is_neighbor && !is_own));
             let is_expected = is_own
@@ -404,6 +413,11 @@ impl Strategy for Swarm {
                 let is_only_unreachable = matches!(shortfall, Shortfall::Unreachable(_))
                     && self.replaced_peers.get(&identity).is_none_or(|it| it.1);
                 if self.replaced_peers.insert(identity, (now, is_only_unreachable)).is_some() {
+                    return false;
+                }
+                // Nodes that dial this one and fail must leave half of the budget for searches.
+                if !self.is_own_neighbor(&identity) && self.extra_budget.get_used_percent(now) >= 50
+                {
                     return false;
                 }
                 let is_required = self.required_neighbors.contains(&identity);

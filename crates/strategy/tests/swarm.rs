@@ -264,3 +264,30 @@ fn keeps_substitutes_only_while_neighbors_are_unreachable() {
         assert_eq!(host.advance_second(|_| true), neighbors);
     }
 }
+
+#[test]
+fn round_trips_of_nodes_that_dial_an_origin_do_not_move_its_sample() {
+    let roster = build_roster(&[40, 280, 280, 200]);
+    let peers = build_peers(roster.clone());
+    let expected = select_origin_targets(&mut build_swarm(&peers, 0), &roster, 0);
+    let mut swarm = build_swarm(&peers, 0);
+    let neighbors = swarm.list_neighbors();
+    let mut links = Vec::from_iter(neighbors.iter().map(|it| build_link(&roster, *it)));
+    // The nearest foreign region claims to be far, and the farthest to be near.
+    for (indexes, rtt_us) in [(40..60, 2 * SECOND_US), (780..800, 0)] {
+        let dialers = indexes.map(get_identity).filter(|it| !neighbors.contains(it));
+        links
+            .extend(dialers.map(|it| LinkView { rtt_us: Some(rtt_us), ..build_link(&roster, it) }));
+    }
+    assert_eq!(swarm.select_targets(0, View { links: &links, is_origin: true }), expected);
+}
+
+#[test]
+fn failures_of_nodes_that_dialed_leave_dials_for_a_search() {
+    let mut host = Host::new(&build_peers(build_roster(&[400])));
+    let neighbors = host.advance_second(|_| true);
+    for identity in (1..160).map(get_identity).filter(|it| !neighbors.contains(it)) {
+        host.swarm.handle_shortfall(host.now, Shortfall::Peer(identity));
+    }
+    assert!(host.swarm.handle_shortfall(host.now, Shortfall::Commitment));
+}

@@ -35,7 +35,9 @@ pub(crate) struct Exchange {
     was_origin: bool,
     /// The peer is an origin that has other recipients, and needs no offers.
     is_standby: bool,
-    /// This node is such an origin. The peer's offers are out of date, so no count includes them.
+    /// This node is such an origin, and has told the peer so.
+    has_advertised_standby: bool,
+    /// This node is an origin, and the peer is not its recipient. No count includes its offers.
     is_muted: bool,
     /// The peer has rejected a request, so its next offer counts even without a new chunk.
     has_rejected: bool,
@@ -69,6 +71,10 @@ impl Exchange {
         self.is_muted
     }
 
+    pub fn has_advertised_standby(&self) -> bool {
+        self.has_advertised_standby
+    }
+
     pub fn has_advertised_origin(&self) -> bool {
         self.advertised_is_origin
     }
@@ -83,6 +89,21 @@ impl Exchange {
 
     pub fn is_excluded(&self) -> bool {
         self.is_excluded
+    }
+}
+
+/// When peers had every chunk, in ascending order. It is `Timestamp::MAX` for one that lacks any.
+pub(crate) struct Completions(Vec<Timestamp>);
+
+impl Completions {
+    /// Returns the time by which `peer_count` peers were complete.
+    pub fn find_time(&self, peer_count: usize) -> Option<Timestamp> {
+        self.0.get(peer_count.checked_sub(1)?).copied().filter(|time| *time < Timestamp::MAX)
+    }
+
+    /// Returns the time by which at least half were. Of two peers, the slower one delays nothing.
+    pub fn find_majority_time(&self) -> Option<Timestamp> {
+        self.find_time(self.0.len().div_ceil(2))
     }
 }
 
@@ -103,6 +124,8 @@ pub(crate) struct Availability {
     /// `held` as it is sent, built when first needed.
     summary: Option<ChunkSummary>,
     exchanges: PeerMap<Exchange>,
+    /// A new exchange starts muted, so that a peer cannot enter the counts by starting over.
+    mutes_new_peers: bool,
     offer_queue: OfferQueue,
     /// For each chunk, how many peers offer it that are not muted.
     holder_counts: Vec<u16>,
@@ -130,6 +153,7 @@ impl Availability {
             requested: ChunkSet::default(),
             summary: None,
             exchanges: PeerMap::new(),
+            mutes_new_peers: false,
             offer_queue: OfferQueue::default(),
             holder_counts,
             offering_count: 0,
@@ -208,7 +232,8 @@ impl Availability {
     pub fn add_peer(&mut self, peer: PeerKey) -> bool {
         let is_new = !self.exchanges.contains_key(peer);
         if is_new {
-            self.exchanges.insert(peer, Exchange::default());
+            self.exchanges
+                .insert(peer, Exchange { is_muted: self.mutes_new_peers, ..Exchange::default() });
             self.offer_queue.schedule_peer(peer, 0);
         }
         is_new
@@ -224,12 +249,12 @@ impl Availability {
     }
 
     /// Excludes the offers of `peer` from the holder counts, or includes them again, and reviews the
-    /// offers to it. Returns true if `is_muted` is a change.
-    pub fn set_muted(&mut self, peer: PeerKey, is_muted: bool) -> bool {
-        let Some(exchange) = self.exchanges.get_mut(peer) else { return false };
+    /// offers to it.
+    pub fn set_muted(&mut self, peer: PeerKey, is_muted: bool) {
+        let Some(exchange) = self.exchanges.get_mut(peer) else { return };
         self.offer_queue.schedule_peer(peer, 0);
         if std::mem::replace(&mut exchange.is_muted, is_muted) == is_muted {
-            return false;
+            return;
         }
         for word_index in 0..self.chunk_count.div_ceil(64) as usize {
             for index in iterate_word(word_index, exchange.offered.get_word(word_index)) {
@@ -240,7 +265,18 @@ impl Availability {
                 }
             }
         }
-        true
+    }
+
+    /// Call it when this node has become an origin.
+    pub fn mute_new_peers(&mut self) {
+        self.mutes_new_peers = true;
+    }
+
+    /// Notes that `peer` is sent a `Standby` frame. Returns false if `is_standby` is no change.
+    pub fn advertise_standby(&mut self, peer: PeerKey, is_standby: bool) -> bool {
+        (self.exchanges.get_mut(peer)).is_some_and(|exchange| {
+            std::mem::replace(&mut exchange.has_advertised_standby, is_standby) != is_standby
+        })
     }
 
     /// Takes the `Standby` frame of `peer`.
@@ -264,7 +300,9 @@ impl Availability {
     /// Forgets the offers of `peer`, and ignores its later ones.
     pub fn exclude_peer(&mut self, peer: PeerKey) {
         self.remove_peer(peer);
-        self.exchanges.insert(peer, Exchange { is_excluded: true, ..Exchange::default() });
+        let is_muted = self.mutes_new_peers;
+        self.exchanges
+            .insert(peer, Exchange { is_excluded: true, is_muted, ..Exchange::default() });
     }
 
     /// Makes the next offer to `peer` due, also if the peer lacks none of its chunks.
@@ -372,16 +410,20 @@ impl Availability {
         exchanges.any(|exchange| self.list_obtainable(exchange, &excluded, 0).next().is_some())
     }
 
-    /// Returns the time by which at least half of the peers that offer anything had every chunk.
-    /// Of two peers, the slower one therefore delays nothing.
-    pub fn get_majority_completion(&self) -> Option<Timestamp> {
-        let active = self
-            .list_reporters()
-            .filter(|exchange| exchange.offered_count > 0 && !exchange.was_origin);
+    /// Lists when each peer that offers anything and `is_counted` had every chunk.
+    pub fn list_completions(&self, is_counted: impl Fn(PeerKey) -> bool) -> Completions {
+        let active = self.exchanges.iter().filter(|(peer, it)| {
+            !it.is_muted && it.offered_count > 0 && !it.was_origin && is_counted(*peer)
+        });
         let mut times: Vec<_> =
-            active.map(|exchange| exchange.completed_at.unwrap_or(Timestamp::MAX)).collect();
+            active.map(|(_, it)| it.completed_at.unwrap_or(Timestamp::MAX)).collect();
         times.sort_unstable();
-        times.get(times.len().saturating_sub(1) / 2).copied().filter(|time| *time < Timestamp::MAX)
+        Completions(times)
+    }
+
+    /// Returns the majority's time of completion at an origin, which counts all of its recipients.
+    pub fn get_majority_completion(&self) -> Option<Timestamp> {
+        self.list_completions(|_| true).find_majority_time()
     }
 
     /// Returns the peers to which an offer may be due. Pass them to [`Self::list_offers_due`].

@@ -2,8 +2,8 @@
 
 use witness_commitment::CommitmentId;
 use witness_commitment_store::CommitmentStore;
-use witness_link::{ServiceClass, Timing};
-use witness_primitives::Timestamp;
+use witness_link::{Link, Links, ServiceClass, Timing};
+use witness_primitives::{PeerKey, Timestamp};
 use witness_wire::ChunkScheme;
 
 use crate::outbox::{Outbox, Output};
@@ -41,6 +41,7 @@ pub(crate) fn request_chunks<S: ChunkScheme>(
         let Some(transfer) = table.find_transfer_mut(&id) else { continue };
         if is_prefetch_paused && transfer.lifecycle.is_prefetch && !transfer.lifecycle.is_live() {
             transfer.lifecycle.record_wait(now);
+            check_trickle(now, true, transfer, outbox);
             continue;
         }
         transfer.availability.release_offers(now);
@@ -81,7 +82,10 @@ pub(crate) fn request_chunks<S: ChunkScheme>(
         if is_waiting {
             transfer.lifecycle.record_wait(now);
         }
-        check_stall(now, transfer, scheduler, outbox);
+        // Both checks run in each round, because they keep timers.
+        if check_stall(now, transfer, outbox) | check_trickle(now, is_waiting, transfer, outbox) {
+            search_sources(now, transfer, scheduler, outbox);
+        }
     }
     let (transfers, bodies) = table.list_transfers_mut();
     for transfer in transfers {
@@ -119,6 +123,7 @@ fn defer_withholders<S: ChunkScheme>(
 
 /// Returns true if the download `id` waits its turn: here, because it has a source, or at its
 /// origin, which sends one witness after another. Any other download without a source has stalled.
+/// None waits for a trickle.
 fn is_behind_another<S: ChunkScheme>(
     now: Timestamp,
     table: &Table<S>,
@@ -128,7 +133,7 @@ fn is_behind_another<S: ChunkScheme>(
     let Some(transfer) = table.find_transfer(id) else { return false };
     let signer = &transfer.get_commitment().producer;
     let mut earlier = (table.list_transfers().iter().take_while(|it| it.id != *id))
-        .filter(|it| it.downloads_before(now, signer, timing))
+        .filter(|it| it.downloads_before(now, signer, timing) && !it.lifecycle.needs_sources())
         .filter(|it| table.bodies.find_body(&it.id).is_some())
         .peekable();
     earlier.peek().is_some()
@@ -137,34 +142,64 @@ fn is_behind_another<S: ChunkScheme>(
             || (transfer.lifecycle.is_live() && earlier.any(|it| it.has_signer(signer))))
 }
 
-/// Asks all neighbors again for a witness that makes no progress, and to fetch it if they lack it.
+fn list_neighbors(links: &Links) -> impl Iterator<Item = (PeerKey, &Link)> {
+    links.list_links().filter(|(_, link)| link.get_policy().is_queried())
+}
+
+/// Returns true if the download has had no chunk for so long that a search is due.
 fn check_stall<S: ChunkScheme>(
+    now: Timestamp,
+    transfer: &mut Transfer,
+    outbox: &Outbox<S>,
+) -> bool {
+    let Outbox { links, timing, .. } = outbox;
+    let is_sought =
+        transfer.lifecycle.get_publish_time().is_none() && !transfer.availability.has_offers();
+    // A holder of an old witness answers a query at once. A peer can claim any round trip.
+    let timeout_us = match is_sought {
+        false => timing.get_stall_us() + get_core_wait_us(links),
+        true => {
+            let rtt_us = list_neighbors(links).map(|(_, link)| link.get_rtt_us()).max();
+            rtt_us.unwrap_or(0).min(timing.get_stall_us())
+                + 4 * timing.queue_us
+                + links.get_loop_delay_us()
+        }
+    };
+    transfer.lifecycle.check_stall(now, timeout_us, timing)
+}
+
+/// Returns true if the sources of the download have been so slow that a search is due.
+fn check_trickle<S: ChunkScheme>(
+    now: Timestamp,
+    is_waiting: bool,
+    transfer: &mut Transfer,
+    outbox: &Outbox<S>,
+) -> bool {
+    let Outbox { links, timing, .. } = outbox;
+    let is_limited_here = is_waiting || links.has_inbound_queue() || links.is_starved();
+    let is_measured = !is_limited_here && !transfer.lifecycle.is_stalled();
+    transfer.lifecycle.trickle.check_rate(now, is_measured, &transfer.availability, links, timing)
+}
+
+/// Asks all neighbors again for a witness, and to fetch it if they lack it.
+fn search_sources<S: ChunkScheme>(
     now: Timestamp,
     transfer: &mut Transfer,
     scheduler: &mut Scheduler,
     outbox: &mut Outbox<S>,
 ) {
-    let Outbox { links, timing, .. } = &*outbox;
-    let neighbors = || links.list_links().filter(|(_, link)| link.get_policy().is_queried());
-    let is_sought =
-        transfer.lifecycle.get_publish_time().is_none() && !transfer.availability.has_offers();
-    // A holder of an old witness answers a query at once.
-    let timeout_us = match is_sought {
-        false => timing.get_stall_us() + get_core_wait_us(links),
-        true => {
-            neighbors().map(|(_, link)| link.get_rtt_us()).max().unwrap_or(0)
-                + 4 * timing.queue_us
-                + links.get_loop_delay_us()
-        }
-    };
-    if !transfer.lifecycle.check_stall(now, timeout_us, timing) {
-        return;
-    }
+    transfer.lifecycle.record_search();
     scheduler.abandon_expired_requests();
-    // A query voids the open requests, which would start a slow transfer over.
-    let queries: Vec<_> = neighbors()
-        .map(|(peer, _)| (peer, !scheduler.has_open_request(peer, transfer.id)))
-        .collect();
+    // A query voids the open requests, which would start a slow transfer over. The peer then also
+    // serves this node last, so a download that is only slow does not query its sources.
+    let needs_query = |peer| {
+        let exchange = transfer.availability.find_exchange(peer);
+        let is_source = exchange.is_some_and(|it| it.get_offered_count() > 0);
+        !scheduler.has_open_request(peer, transfer.id)
+            && (transfer.lifecycle.is_stalled() || !is_source)
+    };
+    let queries: Vec<_> =
+        list_neighbors(&outbox.links).map(|(peer, _)| (peer, needs_query(peer))).collect();
     for (peer, is_query) in queries {
         if !transfer.availability.find_exchange(peer).is_some_and(|it| it.is_excluded()) {
             // A prefetch has assumed the peer's offers. Its real ones must count again after a reject.

@@ -12,8 +12,8 @@
 //! | It is verified and kept | `receive`, `deferred`, `bodies` |
 //!
 //! `admission`, `missed`, `selection`, `lifecycle`, `priority`, `table` and `memory` decide which
-//! witnesses are transferred, and in which order. `starvation` detects a lack of CPU time, and `rounds`
-//! sets the length of a round. `probe` only reports to the timelines.
+//! witnesses are transferred, and in which order. `starvation` detects a lack of CPU time, and `trickle`
+//! sources that are too slow. `rounds` sets the length of a round. `probe` only reports to the timelines.
 
 #![forbid(unsafe_code)]
 
@@ -42,6 +42,7 @@ mod starvation;
 mod table;
 mod transfer;
 mod transfers;
+mod trickle;
 mod uplink;
 
 pub use outbox::{Output, ReleaseReason};

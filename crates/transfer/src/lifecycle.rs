@@ -8,6 +8,7 @@ use witness_link::Timing;
 use witness_primitives::{PeerKey, Timestamp};
 
 use crate::priority::{Class, Priority};
+use crate::trickle::TrickleDetector;
 
 #[derive(Debug)]
 pub(crate) struct Lifecycle {
@@ -36,6 +37,7 @@ pub(crate) struct Lifecycle {
     /// How often the download has been found stalled since its latest chunk.
     stall_count: u32,
     has_stalled: bool,
+    pub trickle: TrickleDetector,
     /// The download is part of a range, which pauses for a timely live witness.
     pub is_prefetch: bool,
     /// Its holders were known, so it has opened without a query.
@@ -73,6 +75,7 @@ impl Lifecycle {
             completed_at: None,
             stall_count: 0,
             has_stalled: false,
+            trickle: TrickleDetector::default(),
             is_prefetch: false,
             skips_query: false,
         }
@@ -121,6 +124,16 @@ impl Lifecycle {
 
     pub fn is_stalled(&self) -> bool {
         self.stall_count > 0
+    }
+
+    /// Returns true if the peers are to fetch the witness for this node.
+    pub fn needs_sources(&self) -> bool {
+        self.completed_at.is_none() && (self.is_stalled() || self.trickle.is_trickling())
+    }
+
+    /// Notes that the download has looked for other sources.
+    pub fn record_search(&mut self) {
+        self.has_stalled = true;
     }
 
     pub fn has_stalled(&self) -> bool {
@@ -183,7 +196,6 @@ impl Lifecycle {
                 + timing.get_stall_us() * ((1 << doubling_count) - 1)
                 + later_us;
         self.stall_count += u32::from(is_due);
-        self.has_stalled |= is_due;
         is_due
     }
 

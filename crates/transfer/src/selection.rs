@@ -263,7 +263,9 @@ impl<S: ChunkScheme> Selection<'_, S> {
                 is_demanded: !transfer.is_complete() && self.admission.is_read(commitment),
                 is_origin: transfer.scatter.is_some(),
                 connected_at,
-                majority_completed_at: transfer.availability.get_majority_completion(),
+                majority_completed_at: (transfer.availability)
+                    .list_completions(|peer| self.outbox.links[peer].has_vote())
+                    .find_majority_time(),
             };
             transfer.servable = self.store.get_servable(&transfer.id);
             transfer.lifecycle.update_class(now, standing, &self.outbox.timing);

@@ -25,9 +25,11 @@ pub(crate) struct StarvationDetector {
     starved_until: Timestamp,
 }
 
-/// Returns the count of chunks that two thirds of the near roster neighbors offer.
+/// Returns the count of chunks that two thirds of the near neighbors offer that this node chose.
 fn compute_neighbor_count(download: &Availability, links: &Links) -> Option<u32> {
-    let is_near = |link: &Link| link.is_roster_neighbor() && !link.get_policy().is_fallback;
+    let is_near = |link: &Link| {
+        link.is_roster_neighbor() && !link.get_policy().is_fallback && link.has_vote()
+    };
     let mut counts: Vec<_> = (download.list_exchanges())
         .filter(|(peer, exchange)| is_near(&links[*peer]) && !exchange.was_origin())
         .map(|(_, exchange)| exchange.get_offered_count())

@@ -127,10 +127,10 @@ impl Transfer {
     /// Returns true if the scatter of `later` may have to wait for this one. It does not while
     /// another signer has yet to supply the chunks, or while no peer has asked for a repeat.
     pub fn scatters_before(&self, later: &Self) -> bool {
-        let is_lacking = |(_, exchange): (PeerKey, &Exchange)| !exchange.is_complete();
+        let is_lacking = |exchange: &Exchange| !exchange.is_complete();
         self.scatter.is_some()
             && (self.is_complete() || self.has_signer(&later.get_commitment().producer))
-            && (self.queried_peers.is_none() || self.availability.list_exchanges().any(is_lacking))
+            && (self.queried_peers.is_none() || self.availability.list_reporters().any(is_lacking))
     }
 
     /// Such a witness can be requested ahead of the data without a forecast.
@@ -178,7 +178,7 @@ impl Transfer {
         outbox: &mut Outbox<S>,
     ) -> Offer {
         let progress = self.build_progress(now, peer, outbox);
-        Offer { progress, is_query, is_stalled: self.lifecycle.is_stalled() }
+        Offer { progress, is_query, is_stalled: self.lifecycle.needs_sources() }
     }
 
     pub fn send_offer<S: ChunkScheme>(
@@ -264,7 +264,8 @@ impl Transfer {
             policy.is_neighbor || self.scatter.as_ref().is_some_and(|it| it.has_recipient(peer));
         let is_spreading = self.lifecycle.get_publish_time().is_some();
         if !is_used && policy.is_searched {
-            let is_missing = self.lifecycle.is_stalled() || !(is_spreading || self.is_complete());
+            let is_missing =
+                self.lifecycle.needs_sources() || !(is_spreading || self.is_complete());
             if is_missing && self.availability.add_peer(peer) {
                 self.send_offer(now, peer, true, outbox);
             }
@@ -536,20 +537,24 @@ impl Transfer {
         let find_change = |(peer, exchange): (PeerKey, &Exchange)| {
             let link = &outbox.links[peer];
             let is_origin = self.is_origin_for(peer, link);
+            let is_muted = self.scatter.as_ref().is_some_and(|it| !it.has_recipient(peer));
             // A sentry needs its neighbors' offers for the other sentries' chunks.
-            let is_muted = scatter::is_target(link)
-                && self.scatter.as_ref().is_some_and(|it| !it.has_recipient(peer))
+            let is_standby = is_muted
+                && scatter::is_target(link)
                 && (self.is_complete() || !link.get_policy().is_neighbor);
-            let has_changed =
-                is_muted != exchange.is_muted() || is_origin != exchange.has_advertised_origin();
-            has_changed.then_some((peer, is_muted))
+            let has_changed = is_muted != exchange.is_muted()
+                || is_standby != exchange.has_advertised_standby()
+                || is_origin != exchange.has_advertised_origin();
+            has_changed.then_some((peer, is_muted, is_standby))
         };
-        for (peer, is_muted) in
+        for (peer, is_muted, is_standby) in
             Vec::from_iter(self.availability.list_exchanges().filter_map(find_change))
         {
-            if self.availability.set_muted(peer, is_muted) && outbox.links[peer].supports_standby()
+            self.availability.set_muted(peer, is_muted);
+            if self.availability.advertise_standby(peer, is_standby)
+                && outbox.links[peer].supports_standby()
             {
-                let standby = Standby { id: self.id, is_standby: is_muted };
+                let standby = Standby { id: self.id, is_standby };
                 outbox.send_message(now, peer, Message::Standby(standby));
             }
         }
@@ -567,6 +572,7 @@ impl Transfer {
         });
         indexes.for_each(|index| scatter.add_chunk(now, index));
         if is_new {
+            self.availability.mute_new_peers();
             self.invite_peers(now, outbox);
         }
     }

@@ -246,7 +246,7 @@ fn drain_kernel_queue<S: ChunkScheme>(
     }
 }
 
-/// Returns true if the last of `transfers` must wait, because most peers are far behind with the
+/// Returns true if the last of `transfers` must wait, because most recipients are far behind with the
 /// earlier ones that this node scatters. That bounds the memory which they need for a backlog.
 fn is_held_back<S: ChunkScheme>(transfers: &[Transfer], outbox: &Outbox<S>) -> bool {
     let Some((last, earlier)) = transfers.split_last().filter(|(last, _)| last.scatter.is_some())
@@ -290,7 +290,7 @@ pub(crate) fn finish_scatters<S: ChunkScheme>(
         let Some(scatter) = slot else { continue };
         forecasts.set_waiting(is_waiting);
         // Peers that connect within the deadline would all request the same chunks from this node.
-        let awaits_peers = availability.list_exchanges().next().is_none()
+        let awaits_peers = availability.list_reporters().next().is_none()
             && lifecycle.get_age_us(now) < outbox.timing.deadline_us;
         if (is_waiting || awaits_peers) && scatter.has_unsent_chunks() {
             scatter.record_activity(now);

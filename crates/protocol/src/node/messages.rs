@@ -84,10 +84,13 @@ impl<S: ChunkScheme> Node<S> {
                 Ok(self.receive_holdings_request(now, peer, request))
             }
             Message::HoldingsReply(reply) => {
-                Ok(match self.history.holdings.add_reply(peer, &reply) {
-                    true => FrameClass::Control,
-                    false => FrameClass::Useless,
-                })
+                let holdings = &mut self.history.holdings;
+                if holdings.add_reply(peer, &reply) {
+                    self.transfers.add_holder(now, peer, |it| holdings.has_height(peer, it));
+                    Ok(FrameClass::Control)
+                } else {
+                    Ok(FrameClass::Useless)
+                }
             }
             Message::Chunk { ref progress, ref chunk, .. } => {
                 let (id, index) = (progress.id, S::get_index(chunk));

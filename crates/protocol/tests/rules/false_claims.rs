@@ -3,6 +3,8 @@
 //! Unlike the fuzz target, this reaches the states of a whole network in mid-block. Overflow checks
 //! are on, so any arithmetic on a claim that is not capped panics.
 
+use std::ops::Range;
+
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -172,4 +174,146 @@ fn scatter_of_another_peer_leaves_the_pushes_for_the_origin() {
     let push_count = network.hosts[1]
         .count_sent(|it| matches!(it, Message::Chunk { delivery: wire::Delivery::Push, .. }));
     assert!(push_count >= 20, "{push_count} pushes");
+}
+
+/// Makes `nodes` faulty observers of the producer, whose own offers and requests are discarded.
+fn add_observers(network: &mut Network, nodes: Range<usize>) {
+    network.hosts[PRODUCER].config.observer_slot_count = nodes.len();
+    for node in nodes {
+        network.hosts[node].config.roster = None;
+        network.hosts[node].add_peer(PRODUCER);
+        network.hosts[node].is_faulty = true;
+        network.set_filter(node, |_, it| !matches!(it, Message::Offer(_) | Message::Request(_)));
+    }
+}
+
+fn configure_roster(member_count: usize, observer_count: usize) -> Network {
+    let mut network = Network::configure_mesh(member_count + observer_count, &[]);
+    let roster = Network::build_roster(1, 0..member_count);
+    network.hosts.iter_mut().for_each(|host| host.config.roster = Some(roster.clone()));
+    add_observers(&mut network, member_count..member_count + observer_count);
+    network
+}
+
+/// Offers the first `offered_count` chunks of `block` to the producer.
+fn inject_offer(network: &mut Network, sender: usize, block: &Block, offered_count: u32) {
+    let offer = build_offer(block.get_commitment_id(), ChunkSummary::build_full(offered_count));
+    network.inject_message(sender, PRODUCER, &Message::Offer(offer));
+}
+
+/// Publishes a block every 2 s, and requires each to be on time. Meanwhile, `senders` offer the
+/// producer one more chunk of each block every 250 ms.
+fn assert_on_time_beside_trickled_offers(mut network: Network, senders: Range<usize>) {
+    network.hosts[PRODUCER].config.memory_cache_bytes = 20 * MIB as u64;
+    let mut network = network.start();
+    let blocks = Vec::from_iter((1..=4).map(|height| Block::new(PRODUCER, height, 4 * MIB)));
+    for step in 0..8 * blocks.len() {
+        match step % 8 {
+            0 => network.publish_block(&blocks[step / 8]),
+            6 => network.assert_delivered(&blocks[step / 8]),
+            _ => {}
+        }
+        for (index, block) in blocks.iter().enumerate().take(step / 8 + 1) {
+            let offered_count = (1 + step - 8 * index) as u32;
+            senders.clone().for_each(|it| inject_offer(&mut network, it, block, offered_count));
+        }
+        network.advance_time(250);
+    }
+}
+
+/// Makes `nodes` faulty, and discards the offers that they send the producer themselves.
+fn discard_offers(network: &mut Network, nodes: Range<usize>) {
+    for node in nodes {
+        network.hosts[node].is_faulty = true;
+        network.set_filter(node, |target, message| {
+            target != PRODUCER || matches!(message, Message::Heartbeat(_) | Message::LinkUse(_))
+        });
+    }
+}
+
+#[test]
+fn observers_that_trickle_offers_hold_no_block_back() {
+    let mut network = configure_roster(6, 6);
+    discard_offers(&mut network, 5..6);
+    assert_on_time_beside_trickled_offers(network, 5..12);
+}
+
+#[test]
+fn producer_scatters_nothing_to_observers_beside_a_private_peer() {
+    let mut network = Network::configure_mesh(6, &[]);
+    network.hosts[PRODUCER].config.private_peers.push(get_identity(1));
+    network.hosts[1].add_peer(PRODUCER);
+    add_observers(&mut network, 2..6);
+    let mut network = network.start();
+    network.assert_on_time(&Block::new(PRODUCER, 1, 4 * MIB));
+    assert_eq!(network.get_node(PRODUCER).get_counters().observer_bytes_sent, 0);
+}
+
+/// Four honest recipients are a quorum, and one is none.
+#[test]
+fn majority_of_recipients_that_trickles_offers_holds_no_block_back() {
+    for first_faulty in [5, 2] {
+        let mut network = configure_roster(12, 0);
+        discard_offers(&mut network, first_faulty..12);
+        assert_on_time_beside_trickled_offers(network, first_faulty..12);
+    }
+}
+
+#[test]
+fn offers_of_observers_do_not_hide_the_chunks_that_a_recipient_drops() {
+    let mut network = configure_roster(6, 16).start();
+    network.start_adversary(5, Adversary::DropChunks);
+    let block = Block::new(PRODUCER, 1, 8 * MIB);
+    network.publish_block(&block);
+    (6..22).for_each(|observer| inject_offer(&mut network, observer, &block, 127));
+    network.advance_time(400);
+    network.assert_delivered(&block);
+}
+
+/// Returns a mesh in which node 3 has missed `blocks`. Its peer 1 holds them, and so does its peer 2
+/// if `is_second_holder`. Node 0 holds them too, and is a peer of those two.
+fn start_with_missed_blocks(blocks: &[Block], is_second_holder: bool) -> Network {
+    let mut network = Network::configure_mesh(4, &[(0, 1), (0, 2), (1, 3), (2, 3)]).start();
+    let absent_nodes = if is_second_holder { 3..4 } else { 2..4 };
+    absent_nodes.clone().for_each(|node| network.crash_node(node));
+    blocks.iter().for_each(|block| network.assert_on_time(block));
+    (100..106).for_each(|height| network.assert_on_time(&Block::new(PRODUCER, height, KIB)));
+    absent_nodes.for_each(|node| network.restart_node(node));
+    network.advance_time(20_000);
+    blocks.iter().for_each(|block| network.submit_header(3, block));
+    network
+}
+
+fn prefetch_block(network: &mut Network, block: &Block, duration_ms: u64) {
+    for _ in 0..duration_ms / 20 {
+        network.call_node(3, |core, now| core.prefetch_witnesses(now, &[block.get_block_id()]));
+        network.advance_time(20);
+    }
+}
+
+#[test]
+fn old_witness_is_fetched_through_another_peer_if_its_holder_trickles() {
+    for is_range in [false, true] {
+        let blocks = [Block::new(PRODUCER, 1, 20 * MIB)];
+        let mut network = start_with_missed_blocks(&blocks, false);
+        network.start_adversary(1, Adversary::Trickle { mbit: 1.75 });
+        if is_range {
+            prefetch_block(&mut network, &blocks[0], 3000);
+        } else {
+            network.demand_witness(3, &blocks[0]);
+            network.advance_time(3000);
+        }
+        assert!(network.get_peer(3, 1).chunk_bytes_received > MIB as u64 / 8);
+        assert!(network.is_delivered(3, &blocks[0]), "is_range is {is_range}");
+    }
+}
+
+#[test]
+fn holder_whose_page_arrives_second_joins_an_open_prefetch() {
+    let blocks = [Block::new(PRODUCER, 1, 20 * MIB)];
+    let mut network = start_with_missed_blocks(&blocks, true);
+    network.start_adversary(1, Adversary::Trickle { mbit: 1.75 });
+    network.pause_node(2, 100);
+    prefetch_block(&mut network, &blocks[0], 800);
+    assert!(network.is_delivered(3, &blocks[0]));
 }

@@ -2,6 +2,10 @@
 //!
 //! The origin's uplink is idle after one copy. It then repeats the chunks that the recipients' offers
 //! show to be missing, the rarest first. No peer's claim can make it skip a chunk for the others.
+//!
+//! Only the offers of recipients count. Most of those may be faulty too, so a *quorum* of an eighth
+//! suffices to have a chunk repeated, or to end the scatter. Either takes a limited time.
+//!
 //! The recipients are scanned once in a round, and never for a chunk or a frame.
 
 mod history;
@@ -12,14 +16,14 @@ mod turns;
 use std::collections::{BTreeMap, VecDeque};
 
 use witness_commitment::PublicKey;
-use witness_link::{Link, Links, ServiceClass, Timing};
+use witness_link::{Link, Links, Timing};
 use witness_primitives::{PeerKey, Timestamp};
 use witness_wire::{ChunkSet, Delivery};
 
 pub(crate) use history::RecipientHistory;
 pub use recipients::RECIPIENT_COUNT_MAX;
-use recipients::Recipients;
-use repeats::Repeats;
+use recipients::{Recipients, Target};
+use repeats::{Need, Repeats, list_absent_chunks};
 use turns::{Pass, Turns};
 
 use crate::availability::{Availability, Exchange};
@@ -31,6 +35,11 @@ const REPEAT_SHARE_MAX: f64 = 0.75;
 const SPREAD_QUEUES: f64 = 3.0;
 /// A chunk has spread once this many more peers offer it than when it was sent.
 const CONFIRMATION_COUNT: usize = 3;
+/// A quorum is one in this many recipients.
+const QUORUM_DIVISOR: usize = 8;
+/// A deadline after the last first copy, offers prolong the scatter only if they add one chunk in this
+/// many for each recipient.
+const TRICKLE_DIVISOR: usize = 16;
 /// The chunks that one selection considers. It bounds the work for each chunk sent.
 const CANDIDATES_MAX: usize = 64;
 
@@ -57,8 +66,21 @@ impl ScatterContext<'_> {
         (complete_count.min(reporters().count() / 2) + CONFIRMATION_COUNT) as u16
     }
 
+    /// Returns the size of a quorum. So many recipients are honest in all but about one draw in 10^5,
+    /// even if half of the sample is faulty.
+    fn compute_quorum(&self) -> usize {
+        let recipient_count = self.availability.list_reporters().count().min(RECIPIENT_COUNT_MAX);
+        (recipient_count / QUORUM_DIVISOR).max(CONFIRMATION_COUNT)
+    }
+
     fn is_lacking(&self, peer: PeerKey, exchange: &Exchange, index: u32) -> bool {
         !exchange.has_chunk(index) && !self.queue.is_assigned(peer, index)
+    }
+
+    /// Like [`Self::is_lacking`], for 64 chunks. Bits beyond the witness are set.
+    fn get_lacking_word(&self, target: &Target, word_index: usize) -> u64 {
+        !(target.exchange.get_offered_word(word_index)
+            | self.queue.get_assigned_word(target.peer, word_index))
     }
 
     /// Returns the chunks that a target lacks, unless it is suspended.
@@ -66,11 +88,7 @@ impl ScatterContext<'_> {
         let mut needed = ChunkSet::default();
         for target in recipients.list_usable(self) {
             for word_index in 0..self.availability.get_chunk_count().div_ceil(64) as usize {
-                let assigned_bits = self.queue.get_assigned_word(target.peer, word_index);
-                needed.insert_word(
-                    word_index,
-                    !(target.exchange.get_offered_word(word_index) | assigned_bits),
-                );
+                needed.insert_word(word_index, self.get_lacking_word(&target, word_index));
             }
         }
         needed
@@ -100,11 +118,13 @@ pub(crate) struct Scatter {
     has_skipped_widespread: bool,
     /// `repeats` has the candidates of this round.
     has_listed_repeats: bool,
-    /// When a chunk was last added or first sent, or a peer last offered a new one. Repeats that
+    /// When a chunk was last added or first sent, or recipients last offered new ones. Repeats that
     /// gain no holder do not prolong the scatter.
     active_at: Timestamp,
-    /// The most chunks that each identity has offered. Offers that start over are no activity.
+    /// The most chunks that each recipient has offered. Offers that start over are no activity.
     offered_counts: BTreeMap<PublicKey, u32>,
+    /// The growth of `offered_counts` since it last renewed `active_at`.
+    new_offer_count: usize,
     /// When `unsent` last became nonempty, or one of its chunks was sent.
     advanced_at: Timestamp,
     /// When a chunk was last sent or repeated.
@@ -124,6 +144,7 @@ impl Scatter {
             has_listed_repeats: false,
             active_at: now,
             offered_counts: BTreeMap::new(),
+            new_offer_count: 0,
             advanced_at: now,
             sent_at: None,
         }
@@ -159,13 +180,31 @@ impl Scatter {
         exchange: &Exchange,
         link: &Link,
     ) {
-        let offered_count = self.offered_counts.entry(link.get_identity()).or_default();
-        if exchange.get_offered_count() > *offered_count
-            && link.get_policy().service_class != ServiceClass::Spare
-        {
-            (*offered_count, self.active_at) = (exchange.get_offered_count(), now);
+        if !self.has_recipient(peer) {
+            return;
         }
+        let offered_count = self.offered_counts.entry(link.get_identity()).or_default();
+        self.new_offer_count +=
+            exchange.get_offered_count().saturating_sub(*offered_count) as usize;
+        *offered_count = exchange.get_offered_count().max(*offered_count);
         self.recipients.record_offers(now, peer, exchange, link);
+    }
+
+    /// Takes the `Withdraw` of `peer`. A recipient that has given up the witness has failed.
+    pub fn record_withdrawal(&mut self, peer: PeerKey) {
+        self.recipients.record_withdrawal(peer);
+    }
+
+    /// Counts the new offers as activity, unless they are a trickle.
+    fn renew_activity(&mut self, now: Timestamp, context: &ScatterContext) {
+        let chunk_count = context.availability.get_chunk_count() as usize;
+        let offer_count_min = match now < self.advanced_at + context.timing.deadline_us {
+            true => 0,
+            false => chunk_count * context.availability.list_reporters().count() / TRICKLE_DIVISOR,
+        };
+        if self.new_offer_count > offer_count_min {
+            (self.active_at, self.new_offer_count) = (now, 0);
+        }
     }
 
     pub fn record_activity(&mut self, now: Timestamp) {
@@ -203,15 +242,24 @@ impl Scatter {
     /// Returns true if nothing more can be gained, so that peers should request what they still lack.
     pub fn is_finished(&self, now: Timestamp, context: &ScatterContext) -> bool {
         let ScatterContext { availability, timing, .. } = *context;
-        // One peer can keep a chunk rare, so repeats for a minority have a time limit.
-        let has_spread = self.unsent.is_empty()
-            && availability.get_majority_completion().is_some_and(|completed_at| {
-                let elapsed_us = now.saturating_sub(completed_at.max(self.advanced_at));
-                elapsed_us > timing.deadline_us / 2
-                    || (elapsed_us > timing.deadline_us / 8 && !self.has_rare_chunk(context))
-            })
-            && !self.recipients.awaits_other_offers(now, context);
-        has_spread || now > self.active_at + timing.get_stall_us()
+        let has_spread = || {
+            let completions = availability.list_completions(|_| true);
+            let get_elapsed_us = |completed_at: Option<Timestamp>| {
+                completed_at.map_or(0, |it| now.saturating_sub(it.max(self.advanced_at)))
+            };
+            let majority_us = get_elapsed_us(completions.find_majority_time());
+            let quorum_us = get_elapsed_us(completions.find_time(context.compute_quorum()));
+            // Any recipient can deny chunks, so repeats have time limits, also those for a majority.
+            quorum_us > timing.deadline_us * 2 / 3
+                || majority_us > timing.deadline_us / 2
+                || (majority_us > timing.deadline_us / 8
+                    && !self.has_rare_chunk(context)
+                    && list_absent_chunks(&self.recipients, context, |_, _| true).is_empty())
+        };
+        (self.unsent.is_empty()
+            && has_spread()
+            && !self.recipients.awaits_other_offers(now, context))
+            || now > self.active_at + timing.get_stall_us()
     }
 
     /// Returns true if a target that is not suspended lacks a rare chunk.
@@ -236,6 +284,7 @@ impl Scatter {
         context: &ScatterContext,
         history: &mut RecipientHistory,
     ) -> RecipientChanges {
+        self.renew_activity(now, context);
         let first_pass_end = if self.has_unsent_chunks() { now } else { self.advanced_at };
         self.recipients.update_members(now, first_pass_end, context, history);
         let added_peers = self.recipients.draw_members(now, context, history);
@@ -261,9 +310,10 @@ impl Scatter {
     /// that only they lack would stay unsent, and hold up all repeats.
     fn is_widespread(&self, index: u32, context: &ScatterContext) -> bool {
         if self.recipients.list_targets(context).next().is_none() {
-            // Without a target, a chunk counts as sent once every peer has requested it.
+            // Without a target, a chunk counts as sent once every recipient has requested it.
+            let exchanges = context.availability.list_exchanges();
             let mut exchanges =
-                context.availability.list_exchanges().filter(|(_, it)| !it.is_origin()).peekable();
+                exchanges.filter(|(_, it)| !it.is_origin() && !it.is_muted()).peekable();
             return exchanges.peek().is_some()
                 && exchanges.all(|(peer, exchange)| !context.is_lacking(peer, exchange, index));
         }
@@ -310,30 +360,33 @@ impl Scatter {
                 blocked_turns.push(turn);
                 return None;
             }
-            let mut load_chunk =
-                |index, needs_push| Some((turn, index, needs_push, get_chunk(index)?));
+            let mut load_chunk = |index, need| Some((turn, index, need, get_chunk(index)?));
             match pass {
                 Pass::First(_) => (unsent.iter().take(CANDIDATES_MAX))
                     .filter(|index| context.is_lacking(turn.peer, target.exchange, **index))
-                    .find_map(|index| load_chunk(*index, true)),
-                // A chunk that has spread is missing only around this peer.
+                    .find_map(|index| load_chunk(*index, Need::Lost)),
                 Pass::Repeats(repeats) => {
                     (repeats.list_overdue(now, &target, is_uplink_idle, context))
-                        .find_map(|repeat| load_chunk(repeat.index, repeat.is_lost))
+                        .find_map(|repeat| load_chunk(repeat.index, repeat.need))
                 }
             }
         });
         blocked_turns.into_iter().for_each(|turn| turns.restore_turn(turn));
-        let (turn, index, needs_push, chunk) = selected?;
+        let (turn, index, need, chunk) = selected?;
         turns.advance_turn(now, turn, context, history);
         if let Some(position) = unsent.iter().position(|other| *other == index) {
             unsent.remove(position);
             (self.advanced_at, self.active_at) = (now, now);
         }
         repeats.record_send(now, index, context.links[turn.peer].get_rtt_us(), context);
-        recipients.add_assignment(now, (turn.peer, index), needs_push, context);
+        recipients.add_assignment(now, (turn.peer, index), need == Need::Lost, context);
         self.sent_at = Some(now);
-        Some((turn.peer, index, if needs_push { Delivery::Scatter } else { Delivery::Push }, chunk))
+        Some((
+            turn.peer,
+            index,
+            if need == Need::Local { Delivery::Push } else { Delivery::Scatter },
+            chunk,
+        ))
     }
 }
 

@@ -62,6 +62,8 @@ pub(super) struct Recipient {
     pub is_suspended: bool,
     /// One of its chunks has spread.
     has_forwarded: bool,
+    /// It has sent `Withdraw` since the previous round.
+    has_withdrawn: bool,
     state: State,
 }
 
@@ -176,6 +178,10 @@ impl Recipients {
         self.replaced_peers.remove(&peer);
     }
 
+    pub fn record_withdrawal(&mut self, peer: PeerKey) {
+        self.members.get_mut(peer).into_iter().for_each(|it| it.has_withdrawn = true);
+    }
+
     pub fn find_target<'a>(
         &'a self,
         peer: PeerKey,
@@ -287,10 +293,11 @@ impl Recipients {
         let doubted_before = (self.dial_times.map(|(first_at, _)| first_at))
             .filter(|_| self.has_false_claim && self.failure_count >= MASS_FAILURE_COUNT);
         let mut doubted_peers = Vec::new();
+        let empty_exchange = Exchange::default();
         let majority_count = self.members.len() / 2;
         for (peer, recipient) in &mut self.members {
             let (link, record) = (&links[peer], history.get_record(peer));
-            let Some(exchange) = availability.find_exchange(peer) else { continue };
+            let exchange = availability.find_exchange(peer).unwrap_or(&empty_exchange);
             let get_age_us = |it: &Assignment| (now - it.sent_at).saturating_sub(link.get_rtt_us());
             let has_spread = |it: &mut Assignment| {
                 let holder_count = availability.get_holder_count(it.index);
@@ -321,7 +328,11 @@ impl Recipients {
             doubted_peers.extend(is_doubted.then_some(peer));
             let is_unheard =
                 recipient.is_unheard(now.saturating_sub(link.get_rtt_us() + timeout_us), link);
-            let has_failed = is_late || is_unheard || is_false_claim || exchange.is_excluded();
+            let has_failed = std::mem::take(&mut recipient.has_withdrawn)
+                || is_late
+                || is_unheard
+                || is_false_claim
+                || exchange.is_excluded();
             if (has_failed || is_doubted)
                 && recipient.state != State::Failed
                 && self.count_max.is_some()
@@ -420,6 +431,7 @@ impl Recipients {
                 assignments: VecDeque::new(),
                 is_suspended: false,
                 has_forwarded: false,
+                has_withdrawn: false,
                 state,
             };
             self.members.insert(peer, recipient);

@@ -1,7 +1,7 @@
 //! Which chunks an origin sends again: those that its recipients' offers show to be missing.
 
 use witness_primitives::Timestamp;
-use witness_wire::ChunkSet;
+use witness_wire::{ChunkSet, iterate_word};
 
 use super::recipients::{Recipients, Target};
 use super::{CANDIDATES_MAX, REPEAT_SHARE_MAX, ScatterContext};
@@ -29,11 +29,22 @@ impl ChunkRecord {
     }
 }
 
+/// Why a chunk is sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Need {
+    /// It has not spread at all, so its recipient must push it on.
+    Lost,
+    /// A quorum has long lacked it, so the others' offers may be false, and its recipient pushes it on.
+    /// The quorum may also be slow or lie, so only an idle uplink sends it, and no recipient fails for it.
+    Absent,
+    /// It has spread, and is missing only around its recipient.
+    Local,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Repeat {
     pub index: u32,
-    /// The chunk has not spread at all, so its recipient must push it on.
-    pub is_lost: bool,
+    pub need: Need,
 }
 
 #[derive(Debug)]
@@ -41,6 +52,9 @@ pub(super) struct Repeats {
     chunks: Vec<ChunkRecord>,
     /// The chunks that may be repeated, the most urgent first.
     candidates: Vec<Repeat>,
+    /// The chunks with `Need::Absent`, the least recently sent first. It has no limit, because the
+    /// chunks that liars deny must not displace those that honest peers lack.
+    absent_indexes: Vec<u32>,
     /// A peer that offers fewer chunks is behind.
     offered_count_min: f64,
 }
@@ -48,7 +62,7 @@ pub(super) struct Repeats {
 impl Repeats {
     pub fn new(chunk_count: u32) -> Self {
         let chunks = vec![ChunkRecord::default(); chunk_count as usize];
-        Self { chunks, candidates: Vec::new(), offered_count_min: 0.0 }
+        Self { chunks, candidates: Vec::new(), absent_indexes: Vec::new(), offered_count_min: 0.0 }
     }
 
     /// Lets chunk `index` be repeated if the offers that are due at `acknowledged_at` lack it.
@@ -70,6 +84,7 @@ impl Repeats {
         context: &ScatterContext,
     ) {
         self.candidates.retain(|other| other.index != index);
+        self.absent_indexes.retain(|other| *other != index);
         self.allow_repeat(index, now + rtt_us);
         let chunk = &mut self.chunks[index as usize];
         chunk.open_send_count = chunk.count_open_sends(now).saturating_add(1);
@@ -78,12 +93,15 @@ impl Repeats {
 
     /// Returns true if a chunk may be repeated. Unless `is_uplink_idle`, only a lost one may.
     pub fn has_candidate(&self, is_uplink_idle: bool) -> bool {
-        self.candidates.iter().any(|repeat| is_uplink_idle || repeat.is_lost)
+        self.candidates.iter().any(|repeat| is_uplink_idle || repeat.need == Need::Lost)
+            || (is_uplink_idle && !self.absent_indexes.is_empty())
     }
 
     /// A peer that is far behind the others has enough to request, or is excluded by them.
+    /// While chunks are absent, the others' lead may be false.
     pub fn is_behind(&self, target: &Target) -> bool {
-        f64::from(target.exchange.get_offered_count()) < self.offered_count_min
+        self.absent_indexes.is_empty()
+            && f64::from(target.exchange.get_offered_count()) < self.offered_count_min
     }
 
     /// Iterates over the candidates that `target` lacks, although its offers would show them by now.
@@ -95,19 +113,27 @@ impl Repeats {
         context: &ScatterContext,
     ) -> impl Iterator<Item = Repeat> {
         let (link, margin_us) = (target.link, context.get_margin_us());
-        // A peer reports each new chunk to an origin, so its silence is a report too, unless its
-        // offers may be waiting in this node's downlink.
-        let silent_at = now.saturating_sub(margin_us).min(context.links.get_reply_clock());
-        let reported_at = link.get_heard_time().max(silent_at);
+        let reported_at = get_report_time(now, target, context);
         let takes_any_chunk = is_uplink_idle && !self.is_behind(target);
         let has_backlog = link.get_backlog_us(now) >= context.timing.queue_us;
-        self.candidates.iter().copied().filter(move |&Repeat { index, is_lost }| {
-            let acknowledged_at = self.chunks[index as usize].acknowledged_at.unwrap_or(now);
-            !has_backlog
-                && (takes_any_chunk || is_lost)
-                && acknowledged_at + margin_us + link.get_rtt_us() < reported_at
-                && context.is_lacking(target.peer, target.exchange, index)
-        })
+        let absent = self.absent_indexes.iter().map(|&index| Repeat { index, need: Need::Absent });
+        // The rank would have a chunk sent again while its repeat spreads, and others have had none.
+        let lost_count = self.candidates.iter().take_while(|it| it.need == Need::Lost).count();
+        let (lost, others) = self.candidates.split_at(lost_count);
+        lost.iter().copied().chain(absent).chain(others.iter().copied()).filter(
+            move |&Repeat { index, need }| {
+                let is_accepted = match need {
+                    Need::Lost => true,
+                    Need::Absent => is_uplink_idle,
+                    Need::Local => takes_any_chunk,
+                };
+                let acknowledged_at = self.chunks[index as usize].acknowledged_at.unwrap_or(now);
+                !has_backlog
+                    && is_accepted
+                    && acknowledged_at + margin_us + link.get_rtt_us() < reported_at
+                    && context.is_lacking(target.peer, target.exchange, index)
+            },
+        )
     }
 
     /// Lists the chunks that many peers lack, the rarest and least repeated first.
@@ -118,6 +144,7 @@ impl Repeats {
         context: &ScatterContext,
     ) {
         let availability = context.availability;
+        let absent = self.update_absent_chunks(now, recipients, context);
         let peer_count = availability.list_reporters().count() as f64;
         let get_share = |index: u32| f64::from(availability.get_holder_count(index)) / peer_count;
         // A chunk that waits in this node's own link is not lost, and a repeat would lengthen the queue.
@@ -147,15 +174,76 @@ impl Repeats {
             .collect();
         let (needed, holder_count_min) =
             (context.list_needed_chunks(recipients), context.compute_holder_count_min());
-        let build_repeat = |index| Repeat {
-            index,
-            is_lost: availability.get_holder_count(index) < holder_count_min
-                || unconfirmed.contains(index),
+        let build_repeat = |index| {
+            let is_lost = availability.get_holder_count(index) < holder_count_min
+                || unconfirmed.contains(index);
+            let need = match (is_lost, absent.contains(index)) {
+                (true, _) => Need::Lost,
+                (false, true) => Need::Absent,
+                (false, false) => Need::Local,
+            };
+            Repeat { index, need }
         };
         let indexes = ranked.into_iter().map(|(_, index)| index).filter(|it| needed.contains(*it));
         self.candidates.extend(indexes.take(CANDIDATES_MAX).map(build_repeat));
         self.offered_count_min = compute_offered_count_min(recipients, context);
     }
+
+    /// Updates `absent_indexes`, and returns them together with those that were sent too recently.
+    fn update_absent_chunks(
+        &mut self,
+        now: Timestamp,
+        recipients: &Recipients,
+        context: &ScatterContext,
+    ) -> ChunkSet {
+        let timeout_us = (context.timing.deadline_us / 8).max(3 * context.get_margin_us());
+        let absent_indexes = list_absent_chunks(recipients, context, |target, index| {
+            self.chunks[index as usize].acknowledged_at.is_some_and(|it| {
+                it + timeout_us + target.link.get_rtt_us() < get_report_time(now, target, context)
+            })
+        });
+        let absent = absent_indexes.iter().copied().collect();
+        self.absent_indexes = absent_indexes;
+        let get_send_time = |index: &u32| self.chunks[*index as usize].sent_at;
+        self.absent_indexes.retain(|index| now > get_send_time(index) + context.get_margin_us());
+        self.absent_indexes.sort_by_key(get_send_time);
+        absent
+    }
+}
+
+/// Returns the time up to which the offers of `target` are known. A peer reports each new chunk to an
+/// origin, so its silence is a report too, unless its offers may be waiting in this node's downlink.
+fn get_report_time(now: Timestamp, target: &Target, context: &ScatterContext) -> Timestamp {
+    let silent_at =
+        now.saturating_sub(context.get_margin_us()).min(context.links.get_reply_clock());
+    target.link.get_heard_time().max(silent_at)
+}
+
+/// Lists the chunks that a quorum of responsive targets lack although `is_overdue`, whatever the others
+/// claim. A target that has declared itself slow or starved is expected to lag.
+pub(super) fn list_absent_chunks(
+    recipients: &Recipients,
+    context: &ScatterContext,
+    is_overdue: impl Fn(&Target, u32) -> bool,
+) -> Vec<u32> {
+    let chunk_count = context.availability.get_chunk_count();
+    let is_counted = |it: &Target| {
+        (1..chunk_count).contains(&it.exchange.get_offered_count())
+            && !it.recipient.is_unheard(Timestamp::MAX, it.link)
+            && it.link.has_forwarding_credit()
+            && it.link.get_policy().excess_chunk_us == 0
+    };
+    let mut lacking_counts = vec![0; chunk_count as usize];
+    for target in recipients.list_usable(context).filter(is_counted) {
+        for word_index in 0..chunk_count.div_ceil(64) as usize {
+            let lacking = iterate_word(word_index, context.get_lacking_word(&target, word_index));
+            for index in lacking.filter(|it| *it < chunk_count && is_overdue(&target, *it)) {
+                lacking_counts[index as usize] += 1;
+            }
+        }
+    }
+    let quorum = context.compute_quorum();
+    (0..chunk_count).filter(|index| lacking_counts[*index as usize] >= quorum).collect()
 }
 
 /// Returns the count of offered chunks below which a target is behind. Up to half may be faulty.

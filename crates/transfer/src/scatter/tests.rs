@@ -26,6 +26,8 @@ enum Behavior {
     Lying,
     /// Claims each chunk once it could have spread, and forwards none.
     Colluding,
+    /// Sends `Withdraw`, and then nothing.
+    Withdrawing,
 }
 
 struct Origin {
@@ -40,6 +42,8 @@ struct Origin {
     /// The time, recipient and index of each chunk that was sent.
     sends: Vec<(Timestamp, PeerKey, u32)>,
     dial_count: usize,
+    /// No later witness and no request needs the uplink, and the scatter has not finished.
+    is_uplink_idle: bool,
     /// The visits of peers in all calls of `select_chunk`, and in all rounds.
     visit_counts: [u64; 2],
 }
@@ -57,6 +61,7 @@ impl Origin {
             scatter: Scatter::new(0, CHUNK_COUNT, false),
             sends: Vec::new(),
             dial_count: 0,
+            is_uplink_idle: false,
             visit_counts: [0; 2],
         };
         origin.add_peers(peer_count, LinkPolicy::default());
@@ -99,7 +104,10 @@ impl Origin {
             let is_forwarded = match self.keys[peer] {
                 Behavior::Honest => true,
                 Behavior::DroppingFrom(first_index) => index < first_index,
-                Behavior::Paused | Behavior::Lying | Behavior::Colluding => false,
+                Behavior::Paused
+                | Behavior::Lying
+                | Behavior::Colluding
+                | Behavior::Withdrawing => false,
             };
             is_forwarded && sent_at + SPREAD_US <= self.now
         };
@@ -112,6 +120,11 @@ impl Origin {
             let own = self.sends.iter().filter(|it| it.1 == peer).map(|it| it.2);
             let chunks = match self.keys[peer] {
                 Behavior::Paused => continue,
+                Behavior::Withdrawing => {
+                    self.availability.remove_peer(peer);
+                    self.scatter.record_withdrawal(peer);
+                    continue;
+                }
                 Behavior::Lying => ChunkSummary::build_full(CHUNK_COUNT),
                 Behavior::Colluding => {
                     let due = self.sends.iter().filter(|it| it.0 + SPREAD_US <= self.now);
@@ -147,7 +160,8 @@ impl Origin {
         for position in 0..4 {
             let (context, start_count) =
                 (ScatterContext { availability, queue, links, timing }, get_visit_count());
-            let selected = scatter.select_chunk(*now, &context, history, false, |_| Some(()));
+            let selected =
+                scatter.select_chunk(*now, &context, history, self.is_uplink_idle, |_| Some(()));
             // The first call of a round builds the heap.
             self.visit_counts[usize::from(position == 0)] += get_visit_count() - start_count;
             if let Some((peer, index, ..)) = selected {
@@ -169,6 +183,9 @@ impl Origin {
             }
             let dial_count = self.dial_count;
             self.run_round();
+            let Self { availability, queue, links, timing, .. } = &*self;
+            let context = ScatterContext { availability, queue, links, timing };
+            self.is_uplink_idle &= !self.scatter.is_finished(self.now, &context);
             if self.dial_count > dial_count {
                 self.now += ROUND_US;
                 self.add_peers(
@@ -242,6 +259,28 @@ fn new_connections_take_over_if_every_recipient_reports_a_false_spread() {
     let duration_ms = origin.finish_witness();
     assert!(origin.dial_count > 0, "the origin dials no further node");
     assert!(duration_ms < 750, "the witness took {duration_ms} ms");
+}
+
+#[test]
+fn chunks_that_a_quorum_lacks_are_repeated_whatever_the_other_recipients_claim() {
+    for liar_count in [24, 33, 42] {
+        let mut origin = Origin::new(RECIPIENT_COUNT_MAX);
+        origin.keys.values_mut().take(liar_count).for_each(|it| *it = Behavior::Colluding);
+        origin.is_uplink_idle = true;
+        let duration_ms = origin.finish_witness();
+        assert!(duration_ms < 750, "{liar_count} liars: the witness took {duration_ms} ms");
+    }
+}
+
+#[test]
+fn recipients_that_withdraw_are_replaced_and_count_toward_a_dial() {
+    let mut origin = Origin::new(2 * RECIPIENT_COUNT_MAX);
+    let failed = BTreeSet::from_iter(origin.list_recipients().into_iter().take(20));
+    failed.iter().for_each(|peer| origin.keys[*peer] = Behavior::Withdrawing);
+    origin.receive_offers();
+    origin.run_round();
+    assert!(origin.list_recipients().is_disjoint(&failed));
+    assert_eq!((origin.list_recipients().len(), origin.dial_count), (RECIPIENT_COUNT_MAX, 1));
 }
 
 /// The few lost chunks are repeated so often that many recipients acknowledge each.

@@ -53,6 +53,7 @@ impl<S: ChunkScheme> Transfers<S> {
             Message::Withdraw(id) => {
                 if let Some(transfer) = self.table.find_transfer_mut(&id) {
                     transfer.reset_peer(now, peer, &mut self.outbox);
+                    transfer.scatter.iter_mut().for_each(|scatter| scatter.record_withdrawal(peer));
                 }
             }
             Message::Chunk { progress, delivery, chunk } => {

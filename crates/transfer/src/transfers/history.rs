@@ -51,6 +51,19 @@ pub(crate) fn is_prefetch_paused<S: ChunkScheme>(
     })
 }
 
+/// Lets `holder` count as having offered the whole witness.
+fn assume_offers<S: ChunkScheme>(
+    now: Timestamp,
+    holder: PeerKey,
+    transfer: &mut Transfer,
+    outbox: &mut Outbox<S>,
+) {
+    let chunks = ChunkSummary::build_full(transfer.get_chunk_count());
+    let progress =
+        Progress { link: LinkReport::default(), id: transfer.id, chunks, is_origin: false };
+    transfer.receive_progress(now, holder, &progress, outbox);
+}
+
 impl<S: ChunkScheme> Transfers<S> {
     /// Opens the download of `block` as a demanded one, and returns false if there is no room. Each of
     /// `holders` counts as having offered the whole witness, and the neighbors are queried only after a
@@ -76,15 +89,25 @@ impl<S: ChunkScheme> Transfers<S> {
         };
         admission.add_demand(now, block, true);
         transfer.lifecycle.is_prefetch = true;
-        let chunks = ChunkSummary::build_full(commitment.get_chunk_count());
-        let progress = Progress { link: LinkReport::default(), id, chunks, is_origin: false };
-        holders
-            .iter()
-            .for_each(|peer| _ = transfer.receive_progress(now, *peer, &progress, outbox));
+        holders.iter().for_each(|peer| assume_offers(now, *peer, transfer, outbox));
         transfer.lifecycle.skips_query = !holders.is_empty();
         transfer.has_invited_peers = !holders.is_empty();
         transfer.invite_peers_once(now, outbox);
         true
+    }
+
+    /// Adds `peer` to the holders of the prefetches that have opened without a query, if it `has_height`.
+    /// Otherwise the peer that answers first would be their only source.
+    pub fn add_holder(&mut self, now: Timestamp, peer: PeerKey, has_height: impl Fn(u64) -> bool) {
+        for transfer in self.table.list_transfers_mut().0 {
+            if transfer.lifecycle.skips_query
+                && !transfer.is_complete()
+                && transfer.availability.find_exchange(peer).is_none()
+                && has_height(transfer.id.height)
+            {
+                assume_offers(now, peer, transfer, &mut self.outbox);
+            }
+        }
     }
 
     /// Keeps the body or the download of `block` from giving way. Returns false if it has neither.

@@ -53,6 +53,10 @@ impl<S: ChunkScheme> Transfers<S> {
         self.outbox.links.find_link(peer)?.get_measured_rtt_us()
     }
 
+    pub fn get_distance_us(&self, peer: PeerKey) -> Option<u64> {
+        self.outbox.links.find_link(peer)?.get_distance_us()
+    }
+
     /// Returns true if the peer is not asked for chunks until it answers an overdue request.
     pub fn is_overdue(&self, peer: PeerKey) -> bool {
         self.scheduler.is_overdue(peer)
