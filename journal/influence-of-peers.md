@@ -64,6 +64,7 @@ Simulated, ms at the last node, 60 MiB unless stated. "Before" is release 0.5.0 
 | 800 nodes, a far region reports a round trip of 0 | 735 | 736* |
 | `attacks/false-spread`, 600 nodes | 2,426 | 1,238 |
 | `attacks/trickled-offers`, 600 nodes, 1.2 MiB | 130; 127; 3,053; 1,105 | 127 to 133 |
+| 800 nodes, 80 of the producer's peers fake the spread: about 33 of 48 recipients | | **1,677** |
 | 800 nodes, about 40 of 48 recipients fake the spread; all of the producer's peers | 8,452; 2,284 | 2,873*; 1,676* |
 | All of the producer's peers trickle its last chunks (250 nodes, 6 MiB at 100 Mbit/s): late seeds of 12, and the worst | 3, 1,619 | 0, 1,485 |
 
@@ -90,6 +91,8 @@ Figures with * preceded the order of absent chunks, below. The false round trips
 
 ## What is left
 
+- **About 33 liars can still make a block late, by a little:** 1,677 in the one run with 800 nodes, and none of six runs with 300. The producer must send two thirds of the witness again, and starts only after its first copy.
+  A fifth beside the producer gets that many in one block of 250.
 - **More than about 40 liars among 48 recipients** still delay a block by seconds: 42 took 3.2 s with 300 nodes. With half of the sample faulty, that is about one block in a million.
   If all lie, the producer has no evidence. Stall reports could be one, but they come from nodes that dial it.
 - Peers that all begin to trickle just before the producer's last chunks still make a block late with some seeds ([host queues](host-queues.md#a-producer-without-spare-neighbors)).
