@@ -1,10 +1,15 @@
 """Encrypted key files, with `eth-account` as the other implementation, and keys in Web3Signer."""
 
+import hashlib
 import json
+import os
 import random
+import socket
 import ssl
+import struct
 import subprocess
 import threading
+import unicodedata
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -13,6 +18,7 @@ import eth_keyfile.keyfile
 import pytest
 from eth_account import Account
 from eth_keys.datatypes import PrivateKey
+from eth_utils.crypto import keccak
 from relay import (
     TIMEOUT_S,
     Network,
@@ -182,6 +188,48 @@ def test_reads_password_files_and_keystores_as_tools_save_them(
     assert "several lines" in get_error(relay, "key show key.json --password-file password")
 
 
+@pytest.mark.parametrize("secret_len", [30, 31])
+def test_reads_a_keystore_without_the_leading_zeros_of_its_key(
+    relay: Relay, secret_len: int
+) -> None:
+    secret = KEY.to_bytes()[:secret_len]
+    derived_key = hashlib.pbkdf2_hmac("sha256", PASSWORD.encode(), b"salt", 1)
+    ciphertext = eth_keyfile.keyfile.encrypt_aes_ctr(secret, derived_key[:16], 0)
+    parameters = {"c": 1, "dklen": 32, "prf": "hmac-sha256", "salt": b"salt".hex()}
+    crypto = {
+        "cipher": "aes-128-ctr",
+        "cipherparams": {"iv": "00" * 16},
+        "ciphertext": ciphertext.hex(),
+        "kdf": "pbkdf2",
+        "kdfparams": parameters,
+        "mac": keccak(derived_key[16:] + ciphertext).hex(),
+    }
+    expected = PrivateKey(secret.rjust(32, b"\0")).public_key.to_canonical_address().hex()
+    assert show_key(relay, {"version": 3, "crypto": crypto}) == expected
+
+
+def test_reads_a_keystore_with_either_form_of_its_password(relay: Relay) -> None:
+    password = "cafe\u0301 m\u00b2"
+    (relay.directory / "password").write_bytes(password.encode())
+    for form in (password, unicodedata.normalize("NFKC", password)):
+        assert show_key(relay, Account.encrypt(KEY.to_bytes(), form, "pbkdf2", 1)) == ADDRESS
+
+
+@pytest.mark.parametrize("is_inherited", [False, True])
+def test_encryption_keeps_the_access_control_list(relay: Relay, is_inherited: bool) -> None:
+    """The list lets user 10001 read. As the directory's default, it must not reach the new file."""
+    entries = [(0x01, 6, -1), (0x02, 4, 10001), (0x04, 0, -1), (0x10, 4, -1), (0x20, 0, -1)]
+    value = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
+    path, name = relay.directory / "producer.key", "system.posix_acl_access"
+    if is_inherited:
+        os.setxattr(relay.directory, "system.posix_acl_default", value)
+    else:
+        os.setxattr(path, name, value)
+    relay.run_cli("key", "encrypt", path, "--password-file", "password")
+    actual = os.getxattr(path, name) if name in os.listxattr(path) else None
+    assert actual == (None if is_inherited else value)
+
+
 def test_names_the_defect_of_a_keystore(relay: Relay) -> None:
     cases: list[tuple[str, str, object, str]] = [
         ("scrypt", "version", 4, "version is 4"),
@@ -190,6 +238,7 @@ def test_names_the_defect_of_a_keystore(relay: Relay) -> None:
         ("scrypt", "crypto.cipherparams.iv", "00" * 17, "iv has 17 bytes"),
         ("scrypt", "crypto.cipher", "aes-128-cbc", "cipher is"),
         ("scrypt", "crypto.ciphertext", "00" * 32, "password is wrong"),
+        ("scrypt", "crypto.ciphertext", "00" * 33, "ciphertext has 33 bytes"),
         ("scrypt", "crypto.kdf", "argon2", "unknown variant"),
         ("scrypt", "crypto.kdfparams.n", 1 << 40, "n = 1099511627776"),
         ("scrypt", "crypto.kdfparams.n", 1000, "power of two"),
@@ -268,6 +317,74 @@ def test_no_faulty_response_of_web3signer_is_published(
     assert response.status == 503 and b"key import" not in response.body
     web3signer.keys = keys
     relay.wait_until_ready()
+    assert publish_witness(relay, 1, b"first").status == 200
+
+
+def test_web3signer_that_lists_the_key_but_cannot_sign_is_not_ready(
+    network: Network, relay: Relay, web3signer: Web3Signer
+) -> None:
+    use_key(relay, format_web3signer_key(web3signer.start()))
+    relay.run_cli("key", "import", "--min-height", 0)
+    network.start()
+    web3signer.sign = lambda *_: (500, "")
+    assert publish_witness(relay, 1, b"first").status == 503
+    wait_for_warning(relay, "HTTP 500")
+    wait_until(lambda: len(web3signer.signed_messages) > 2, "two probes have repeated the request")
+    assert relay.send_request("GET", "/readyz").status == 503
+    web3signer.sign = web3signer.sign_correctly
+    relay.wait_until_ready()
+    assert len(set(web3signer.signed_messages)) == 1
+
+
+def test_web3signer_with_many_keys_signs(
+    network: Network, relay: Relay, web3signer: Web3Signer
+) -> None:
+    web3signer.other_keys = [f"0x{index:0128x}" for index in range(35_000)]
+    use_key(relay, format_web3signer_key(web3signer.start()))
+    relay.run_cli("key", "import", "--min-height", 0)
+    network.start()
+    assert publish_witness(relay, 1, b"first").status == 200
+
+
+def test_web3signer_is_reached_although_its_first_address_drops_packets(
+    network: Network, relay: Relay
+) -> None:
+    if os.geteuid() != 0:
+        pytest.skip("a mount namespace needs root")
+    # The resolver prefers an IPv4 address by its common prefix with the source, 127.0.0.1.
+    with Web3Signer([KEY], None, "127.0.0.2") as second, socket.socket() as first:
+        first.bind(("127.0.0.1", second.server_port))
+        # Linux drops each SYN while the accept queue is full.
+        first.listen(0)
+        with socket.create_connection(first.getsockname()):
+            second.start()
+            hosts = relay.directory / "hosts"
+            hosts.write_text("127.0.0.1 signer.test\n127.0.0.2 signer.test\n")
+            script = f'mount --bind {hosts} /etc/hosts && RESOLV_MULTI=on exec "$@"'
+            relay.command_prefix = ("unshare", "--mount", "sh", "-c", script, "sh")
+            use_key(relay, format_web3signer_key(f"http://signer.test:{second.server_port}"))
+            relay.run_cli("key", "import", "--min-height", 0)
+            network.start()
+            assert publish_witness(relay, 1, b"first").status == 200
+            second.shutdown()
+
+
+def test_web3signer_accepts_a_client_certificate_of_version_1(
+    network: Network, relay: Relay, web3signer: Web3Signer
+) -> None:
+    directory, context = relay.directory, ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(create_certificate(directory, "server"))
+    # Without extensions, OpenSSL before 3.2 writes version 1.
+    key = "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -keyout client.pem"
+    commands = f"openssl req {key} -subj /CN=client -out client.csr"
+    commands += " && openssl x509 -req -in client.csr -key client.pem -out client.crt"
+    run_command("sh", "-c", f"{commands} && cat client.crt >>client.pem", cwd=directory)
+    context.load_verify_locations(directory / "client.crt")
+    context.verify_mode = ssl.CERT_REQUIRED
+    settings = {"ca_file": "server.crt", "client_certificate_file": "client.pem"}
+    use_key(relay, format_web3signer_key(web3signer.start(context), **settings))
+    relay.run_cli("key", "import", "--min-height", 0)
+    network.start()
     assert publish_witness(relay, 1, b"first").status == 200
 
 

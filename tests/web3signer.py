@@ -27,9 +27,12 @@ def format_signature(key: PrivateKey, data: bytes) -> str:
 
 
 class Web3Signer(ThreadingHTTPServer):
-    def __init__(self, keys: list[PrivateKey], openapi_file: Path | None) -> None:
-        super().__init__(("127.0.0.1", 0), Handler)
+    def __init__(
+        self, keys: list[PrivateKey], openapi_file: Path | None, host: str = "127.0.0.1"
+    ) -> None:
+        super().__init__((host, 0), Handler)
         self.keys = {key.public_key.to_hex(): key for key in keys}
+        self.other_keys: list[str] = []
         self.document = openapi_file and yaml.safe_load(openapi_file.read_text())
         self.sign: Callable[[PrivateKey, bytes], tuple[int, str]] = self.sign_correctly
         self.signed_messages: list[bytes] = []
@@ -53,7 +56,7 @@ class Handler(BaseHTTPRequestHandler):
 
     def do_GET(self) -> None:
         assert self.path == "/api/v1/eth1/publicKeys"
-        self.send_body(None, 200, JSON_TYPE, list(self.server.keys))
+        self.send_body(None, 200, JSON_TYPE, [*self.server.other_keys, *self.server.keys])
 
     def do_POST(self) -> None:
         request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))

@@ -9,6 +9,7 @@ use aws_lc_rs::cipher::{AES_128, EncryptingKey, EncryptionContext, UnboundCipher
 use aws_lc_rs::pbkdf2;
 use serde::{Deserialize, Serialize};
 use sha3::{Digest, Keccak256};
+use unicode_normalization::UnicodeNormalization;
 use witness_commitment::{Hash, PublicKey, SecretKey};
 
 use crate::files::{parse_json_object, read_text};
@@ -18,6 +19,8 @@ const CIPHER: &str = "aes-128-ctr";
 const PRF: &str = "hmac-sha256";
 /// The cipher's key and the MAC's. A longer derived key starts with the same bytes.
 const DERIVED_KEY_LEN: usize = 32;
+/// No random key has more leading zeros.
+const CIPHERTEXT_LEN_MIN: usize = 24;
 /// geth's default, which takes 256 MiB.
 const DEFAULT_SCRYPT: ScryptCost = ScryptCost { n: 1 << 18, r: 8, p: 1 };
 
@@ -64,7 +67,9 @@ struct Document {
 struct Crypto {
     cipher: String,
     cipherparams: CipherParameters,
-    ciphertext: Hash,
+    /// Until 2016, geth omitted the leading zeros of a key.
+    #[serde(with = "hex")]
+    ciphertext: Vec<u8>,
     #[serde(flatten)]
     kdf: Kdf,
     mac: Hash,
@@ -113,7 +118,12 @@ impl Keystore {
         let Versioned { version } = parse_json_object(text)?;
         ensure!(version == VERSION, "version is {version}: expected {VERSION}");
         let document: Document = parse_json_object(text)?;
-        let Crypto { cipher, cipherparams, kdf, .. } = &document.crypto;
+        let Crypto { cipher, cipherparams, ciphertext, kdf, .. } = &document.crypto;
+        let len = ciphertext.len();
+        ensure!(
+            (CIPHERTEXT_LEN_MIN..=32).contains(&len),
+            "ciphertext has {len} bytes: expected 32"
+        );
         ensure!(cipher == CIPHER, "cipher is {cipher:?}: expected {CIPHER:?}");
         ensure!(cipherparams.iv.len() <= 16, "iv has {} bytes: expected 16", cipherparams.iv.len());
         kdf.check_limits()?;
@@ -131,7 +141,7 @@ impl Keystore {
         let (salt, iv) = (rand::random::<[u8; 32]>().to_vec(), rand::random::<[u8; 16]>().to_vec());
         let kdf = Kdf::Scrypt { cost: DEFAULT_SCRYPT, dklen: DERIVED_KEY_LEN, salt };
         let derived_key = kdf.derive_key(password)?;
-        let ciphertext = Hash(apply_cipher(&derived_key, &iv, key.to_bytes())?);
+        let ciphertext = apply_cipher(&derived_key, &iv, &key.to_bytes())?.to_vec();
         let mac = compute_mac(&derived_key, &ciphertext);
         let (cipher, cipherparams) = (CIPHER.to_owned(), CipherParameters { iv });
         let public_key = key.get_public_key();
@@ -148,12 +158,17 @@ impl Keystore {
     /// Fails for a wrong password, and for another key than [`Self::get_stated_key`].
     pub fn decrypt_key(&self, password: &Password) -> Result<SecretKey> {
         let Crypto { cipherparams, ciphertext, kdf, mac, .. } = &self.0.crypto;
-        let derived_key = kdf.derive_key(password)?;
+        let mut derived_key = kdf.derive_key(password)?;
+        // ethers derives the key from this form.
+        let normalized = Password(password.0.nfkc().collect());
+        if compute_mac(&derived_key, ciphertext) != *mac && normalized.0 != password.0 {
+            derived_key = kdf.derive_key(&normalized)?;
+        }
         ensure!(
             compute_mac(&derived_key, ciphertext) == *mac,
             "the password is wrong, or the file is damaged"
         );
-        let secret = apply_cipher(&derived_key, &cipherparams.iv, ciphertext.0)?;
+        let secret = apply_cipher(&derived_key, &cipherparams.iv, ciphertext)?;
         let key = match self.0.ed25519_public_key {
             Some(_) => SecretKey::from_bytes(secret),
             None => SecretKey::from_secp256k1_bytes(secret)?,
@@ -221,18 +236,19 @@ impl Kdf {
     }
 }
 
-/// Encrypts or decrypts `bytes`, which are the same in CTR mode.
-fn apply_cipher(derived_key: &[u8], iv: &[u8], mut bytes: [u8; 32]) -> Result<[u8; 32]> {
+/// Encrypts or decrypts `bytes`, which are the same in CTR mode. The result is padded with leading zeros.
+fn apply_cipher(derived_key: &[u8], iv: &[u8], bytes: &[u8]) -> Result<[u8; 32]> {
+    let mut padded_bytes = [0; 32];
+    let output = &mut padded_bytes[32 - bytes.len()..];
+    output.copy_from_slice(bytes);
     let mut padded_iv = [0; 16];
     padded_iv[16 - iv.len()..].copy_from_slice(iv);
     let cipher = UnboundCipherKey::new(&AES_128, &derived_key[..16]).and_then(EncryptingKey::ctr);
     let context = EncryptionContext::Iv128(padded_iv.into());
-    cipher.and_then(|it| it.less_safe_encrypt(&mut bytes, context)).context(CIPHER)?;
-    Ok(bytes)
+    cipher.and_then(|it| it.less_safe_encrypt(output, context)).context(CIPHER)?;
+    Ok(padded_bytes)
 }
 
-fn compute_mac(derived_key: &[u8], ciphertext: &Hash) -> Hash {
-    Hash(
-        Keccak256::new_with_prefix(&derived_key[16..]).chain_update(ciphertext.0).finalize().into(),
-    )
+fn compute_mac(derived_key: &[u8], ciphertext: &[u8]) -> Hash {
+    Hash(Keccak256::new_with_prefix(&derived_key[16..]).chain_update(ciphertext).finalize().into())
 }

@@ -168,7 +168,7 @@ pub fn create_key_file(path: &Path, key: &SecretKey, password: Option<&Password>
 }
 
 /// Atomically replaces the key at `path` with its encryption. The file keeps its name, and so its
-/// signing record, and also its owner and mode.
+/// signing record, and also its owner, mode and ACL.
 pub fn encrypt_key_file(
     path: &Path,
     old_password: Option<&Password>,
@@ -192,6 +192,7 @@ pub fn encrypt_key_file(
         ensure!(!is_in_use, "a relay or signer is using the key: stop it first");
         let mut file = tempfile::NamedTempFile::new_in(get_parent_directory(&path))?;
         fchown(&file, Some(metadata.uid()), Some(metadata.gid()))?;
+        copy_access_control_list(&old_file, file.as_file())?;
         file.as_file().set_permissions(metadata.permissions())?;
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;
@@ -200,6 +201,22 @@ pub fn encrypt_key_file(
     };
     replace_file().with_context(|| format!("cannot replace {}", path.display()))?;
     Ok(key)
+}
+
+/// Gives `target` the POSIX ACL of `source`, in place of any that it has inherited from its directory.
+fn copy_access_control_list(source: &File, target: &File) -> rustix::io::Result<()> {
+    use rustix::fs::{XattrFlags, fgetxattr, fremovexattr, fsetxattr};
+    use rustix::io::Errno;
+    const NAME: &str = "system.posix_acl_access";
+    // The longest value of an extended attribute.
+    let mut value = vec![0; 1 << 16];
+    let result = match fgetxattr(source, NAME, &mut value[..]) {
+        Ok(len) => return fsetxattr(target, NAME, &value[..len], XattrFlags::empty()),
+        Err(Errno::NODATA) => fremovexattr(target, NAME),
+        Err(error) => Err(error),
+    };
+    result
+        .or_else(|error| matches!(error, Errno::NODATA | Errno::NOTSUP).then_some(()).ok_or(error))
 }
 
 /// Reads the password in `path`, if there is one.

@@ -23,7 +23,8 @@ use hyper_util::rt::TokioExecutor;
 use parking_lot::Mutex;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::{ClientConfig, RootCertStore};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::{ClientConfig, InconsistentKeys, RootCertStore};
 use serde::Deserialize;
 use sha3::{Digest, Keccak256};
 use tower::util::ServiceFn;
@@ -41,8 +42,11 @@ pub(super) const TABLE_HEADER: &str = "[web3signer]";
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// For each call. A relay waits 3 s for its signer, and so learns the cause.
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
-/// About 30,000 public keys.
-const RESPONSE_BYTES_MAX: usize = 4 << 20;
+/// It is divided among the addresses of the server's name, so that a call reaches each of them.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// 250,000 public keys. The list has no pages.
+const KEY_LIST_BYTES_MAX: usize = 32 << 20;
+const SIGNATURE_BYTES_MAX: usize = 1 << 10;
 
 type ResolveHost = fn(Name) -> BoxFuture<'static, io::Result<std::vec::IntoIter<SocketAddr>>>;
 type HttpClient = Client<HttpsConnector<HttpConnector<ServiceFn<ResolveHost>>>, Full<Bytes>>;
@@ -72,6 +76,8 @@ pub struct Web3Signer {
     /// The public key in hexadecimal, once the server has listed it.
     identifier: Mutex<Option<String>>,
     last_error: Mutex<Option<String>>,
+    /// What the latest signature failed for. A server can list a key with which it cannot sign.
+    failed_request: Mutex<Option<(Commitment, ChainId)>>,
 }
 
 impl Web3Signer {
@@ -90,26 +96,38 @@ impl Web3Signer {
             address,
             url: settings.url.trim_end_matches('/').to_owned(),
             identifier: Mutex::default(),
+            failed_request: Mutex::default(),
             last_error: Mutex::new(Some("Web3Signer has not replied yet".to_owned())),
         })
     }
 
-    /// Returns why the latest probe failed.
+    /// Returns why the latest probe or signature failed.
     pub(super) fn get_error(&self) -> Option<String> {
         self.last_error.lock().clone()
     }
 
     /// Checks that the server has the key, and so keeps a connection open, for as long as the runtime runs.
+    /// It also repeats a failed signature, which is on record, because no publish may follow it.
     pub(crate) async fn probe_server(self: Arc<Self>) {
         loop {
-            let error = self.fetch_identifier().await.err().map(|it| self.describe_error(&it));
-            if std::mem::replace(&mut *self.last_error.lock(), error.clone()) != error {
-                match error {
-                    Some(error) => warn!("{error}"),
-                    None => info!(producer = %self.address, "Web3Signer is ready"),
+            let result = self.fetch_identifier().await;
+            let failed_request = self.failed_request.lock().clone();
+            match (result, failed_request) {
+                (Ok(_), Some((commitment, chain_id))) => {
+                    _ = self.sign_commitment(commitment, &chain_id).await;
                 }
+                (result, _) => self.set_error(result.err().map(|it| self.describe_error(&it))),
             }
             tokio::time::sleep(PROBE_INTERVAL).await;
+        }
+    }
+
+    fn set_error(&self, error: Option<String>) {
+        if std::mem::replace(&mut *self.last_error.lock(), error.clone()) != error {
+            match error {
+                Some(error) => warn!("{error}"),
+                None => info!(producer = %self.address, "Web3Signer is ready"),
+            }
         }
     }
 
@@ -128,19 +146,32 @@ impl Web3Signer {
             let data = hex::encode(commitment.encode_signed_message(chain_id));
             let (path, body) =
                 (format!("sign/0x{identifier}"), format!(r#"{{"data":"0x{data}"}}"#));
-            let signature = parse_signature(&self.send_request(Method::POST, &path, body).await?)
-                .context("its response is not r, s and v in hexadecimal")?;
+            let signature = parse_signature(
+                &self.send_request(Method::POST, &path, body, SIGNATURE_BYTES_MAX).await?,
+            )
+            .context("its response is not r, s and v in hexadecimal")?;
             Announcement { commitment, signature }
                 .verify(chain_id)
                 .context("its signature is invalid")
         };
-        steps.await.map_err(|error| self.describe_error(&error))
+        let result = steps.await.map_err(|error| self.describe_error(&error));
+        *self.failed_request.lock() = result.is_err().then(|| (commitment, chain_id.clone()));
+        self.set_error(result.as_ref().err().cloned());
+        result
     }
 
     async fn fetch_identifier(&self) -> Result<String> {
-        let body = self.send_request(Method::GET, "publicKeys", String::new()).await?;
-        let keys: Vec<String> =
+        let body =
+            self.send_request(Method::GET, "publicKeys", String::new(), KEY_LIST_BYTES_MAX).await?;
+        let keys: Vec<&str> =
             serde_json::from_slice(&body).ok().context("its response is not a list of keys")?;
+        // Hashing a long list in each probe would delay the API's thread.
+        let known_identifier = self.identifier.lock().clone();
+        if let Some(known) =
+            known_identifier.filter(|known| keys.iter().any(|it| it.ends_with(known)))
+        {
+            return Ok(known);
+        }
         let key = (keys.iter().filter_map(|key| decode_hex::<64>(key.as_bytes())))
             .find(|key| Some(&Keccak256::digest(key)[12..]) == self.address.get_address())
             .context("it has no key with that address")?;
@@ -148,7 +179,13 @@ impl Web3Signer {
     }
 
     /// Returns the body of a 200. An error never quotes the response.
-    async fn send_request(&self, method: Method, path: &str, body: String) -> Result<Bytes> {
+    async fn send_request(
+        &self,
+        method: Method,
+        path: &str,
+        body: String,
+        response_len_max: usize,
+    ) -> Result<Bytes> {
         let request = Request::builder()
             .method(method)
             .uri(format!("{}/api/v1/eth1/{path}", self.url))
@@ -167,8 +204,13 @@ impl Web3Signer {
                 }
                 status => bail!("HTTP {}", status.as_u16()),
             }
-            let body = Limited::new(response.into_body(), RESPONSE_BYTES_MAX).collect().await;
-            Ok(body.map_err(|error| anyhow!(error))?.to_bytes())
+            let body = Limited::new(response.into_body(), response_len_max).collect().await;
+            let describe_failure = |error| {
+                anyhow!(
+                    "cannot read a response of at most {response_len_max} bytes to {path}: {error}"
+                )
+            };
+            Ok(body.map_err(describe_failure)?.to_bytes())
         };
         let result = tokio::time::timeout(CALL_TIMEOUT, steps).await;
         result.map_err(|_| anyhow!("no response within {CALL_TIMEOUT:?}"))?
@@ -203,7 +245,7 @@ impl Settings {
             }
         }
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-        let builder = ClientConfig::builder_with_provider(provider)
+        let builder = ClientConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots);
         let tls_config = match &self.client_certificate_file {
@@ -212,7 +254,15 @@ impl Settings {
                 .and_then(|text| {
                     let key = PrivateKeyDer::from_pem_slice(text.as_bytes()).ok();
                     let key = key.context("expected an unencrypted private key in PEM")?;
-                    Ok(builder.with_client_auth_cert(parse_certificates(&text)?, key)?)
+                    let key = provider.key_provider.load_private_key(key)?;
+                    let key = CertifiedKey::new(parse_certificates(&text)?, key);
+                    // Any other error is that of rustls's parser, which refuses X.509 version 1.
+                    let mismatch = rustls::Error::InconsistentKeys(InconsistentKeys::KeyMismatch);
+                    ensure!(
+                        key.keys_match() != Err(mismatch),
+                        "the private key is not that of the first certificate"
+                    );
+                    Ok(builder.with_client_cert_resolver(Arc::new(SingleCertAndKey::from(key))))
                 })
                 .context("client_certificate_file")?,
         };
@@ -220,6 +270,7 @@ impl Settings {
         let resolve_host: ResolveHost = |name| Box::pin(resolve_name((name.to_string(), 0)));
         let mut tcp_connector = HttpConnector::new_with_resolver(tower::service_fn(resolve_host));
         tcp_connector.set_nodelay(true);
+        tcp_connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
         tcp_connector.enforce_http(false);
         let connector = HttpsConnectorBuilder::new().with_tls_config(tls_config).https_or_http();
         let connector = connector.enable_http1().wrap_connector(tcp_connector);
