@@ -279,6 +279,19 @@ def test_wrong_clock_slow_disk_and_missing_members_fail(network: Network, host: 
     assert report.list_checks("skipped") == {"disk", *NETWORK_CHECKS}
 
 
+def test_pending_roster_changes_neither_members_nor_admission(network: Network) -> None:
+    members = network.add_relays(2)
+    network.start()
+    joining = network.add_relays(4)
+    path = network.directory / "pending.toml"
+    write_roster(path, [members[1], *joining], version=2, effective_height=900)
+    for member in members:
+        member.run_cli("roster", "apply", path)
+        assert "reaches 1 of 1 member," in Report(member).get_message("members")
+    warnings = str(members[0].get_json("/v1/status")["warnings"])
+    assert "until height 900 is final" in warnings and "no peer admits it" not in warnings
+
+
 def test_private_node_contacts_only_its_sentry(network: Network, host: Relay) -> None:
     sentry = network.relays[0]
     sentry.settings["network.private_peers"] = [host.identity]

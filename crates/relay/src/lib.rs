@@ -20,6 +20,7 @@ mod driver_handle;
 mod engine_handle;
 mod error;
 mod event_log;
+mod file_access;
 #[doc(hidden)]
 pub mod files;
 #[doc(hidden)]

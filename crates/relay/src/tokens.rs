@@ -5,6 +5,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use rustix::fs::{StatVfsMountFlags, statvfs};
 use rustix::process::{getegid, geteuid, getgroups};
 use serde::{Deserialize, Serialize};
 
@@ -56,11 +57,13 @@ impl ApiConfig {
     /// Fails if [`Self::load_tokens`] could not read or create a token. Changes nothing. A start
     /// creates `data_directory` first.
     pub(crate) fn check_tokens(&self, data_directory: &Path) -> Result<()> {
-        let full = check_token_file(&self.token_file, self.token_group, data_directory)
-            .context("api.token_file")?;
+        let full =
+            check_token_file(&self.token_file, self.token_mode, self.token_group, data_directory)
+                .context("api.token_file")?;
         let Some(path) = &self.read_token_file else { return Ok(()) };
-        let read_only = check_token_file(path, self.read_token_group, data_directory)
-            .context("api.read_token_file")?;
+        let read_only =
+            check_token_file(path, self.read_token_mode, self.read_token_group, data_directory)
+                .context("api.read_token_file")?;
         ensure!(*path != self.token_file && (full.is_none() || full != read_only), EQUAL_TOKENS);
         Ok(())
     }
@@ -115,23 +118,37 @@ fn load_token(path: &Path, mode: Option<TokenMode>, group: Option<u32>) -> Resul
     let token = read_or_create_token_file(path)?;
     // A file on a read-only mount is usable if it needs no change.
     let (metadata, name) = (fs::metadata(path)?, path.display());
+    let (mode, group) = list_changes(&metadata, mode, group);
     // The group comes first, so that the new mode never admits the former group.
-    if let Some(group) = group.filter(|group| *group != metadata.gid()) {
+    if let Some(group) = group {
         chown(path, None, Some(group)).with_context(|| {
             format!("cannot give {name} the group {group}, of which the relay must be a member")
         })?;
     }
-    let mode = mode.map(|mode| mode.0).or(group.and(Some(0o640)));
-    if let Some(mode) = mode.filter(|mode| *mode != metadata.mode() & 0o7777) {
+    if let Some(mode) = mode {
         fs::set_permissions(path, Permissions::from_mode(mode))
             .with_context(|| format!("cannot give {name} the mode {mode:04o}"))?;
     }
     Ok(blake3::hash(token.as_bytes()))
 }
 
+/// Returns the mode and the group to give a token file with `metadata`, where it has others.
+fn list_changes(
+    metadata: &fs::Metadata,
+    mode: Option<TokenMode>,
+    group: Option<u32>,
+) -> (Option<u32>, Option<u32>) {
+    let mode = mode.map(|mode| mode.0).or(group.and(Some(0o640)));
+    (
+        mode.filter(|mode| *mode != metadata.mode() & 0o7777),
+        group.filter(|group| *group != metadata.gid()),
+    )
+}
+
 /// Returns the token, or `None` if its file can be created.
 fn check_token_file(
     path: &Path,
+    mode: Option<TokenMode>,
     group: Option<u32>,
     data_directory: &Path,
 ) -> Result<Option<String>> {
@@ -140,7 +157,15 @@ fn check_token_file(
         ensure!(is_member || geteuid().is_root(), "this user is not a member of the group {group}");
     }
     if path.symlink_metadata().is_ok() {
-        return read_token_file(path).map(Some);
+        let (token, metadata) = (read_token_file(path)?, fs::metadata(path)?);
+        let can_change = (geteuid().is_root() || geteuid().as_raw() == metadata.uid())
+            && !statvfs(path)?.f_flag.contains(StatVfsMountFlags::RDONLY);
+        ensure!(
+            can_change || list_changes(&metadata, mode, group) == (None, None),
+            "{} lacks the configured mode or group, and this user cannot change it: run chmod and chgrp on it",
+            path.display()
+        );
+        return Ok(Some(token));
     }
     let directory = get_parent_directory(path);
     if !data_directory.starts_with(directory) {

@@ -95,6 +95,10 @@ impl StoredRosters {
         self.rosters.last()
     }
 
+    pub fn get_active(&self) -> Option<&Arc<Roster>> {
+        self.get_roster_at(self.next_height)
+    }
+
     pub fn get_addresses(&self) -> Option<&StoredAddresses> {
         self.addresses.as_deref()
     }
@@ -349,7 +353,7 @@ impl Rosters {
 
     /// Returns the roster that applies to the next block.
     pub fn get_active(&self) -> Option<&Arc<Roster>> {
-        self.stored.get_roster_at(self.stored.next_height)
+        self.stored.get_active()
     }
 
     /// Returns the roster that determines neighbors and addresses: the active one, or a newer one

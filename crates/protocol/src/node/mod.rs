@@ -320,7 +320,7 @@ impl<S: ChunkScheme> Engine<S> for Node<S> {
             Event::Publish { announcement, chunks } => {
                 let is_new = self.store.find_choice((&announcement.commitment).into()).is_none();
                 if let Some(id) = self.store.add_own_announcement(now, announcement) {
-                    if is_new {
+                    if is_new && !self.is_whole_network() {
                         self.publish_watch.add_publish(now, id);
                     }
                     (self.publishing_until, self.witness_height) =

@@ -36,4 +36,13 @@ impl<S: ChunkScheme> Node<S> {
     pub fn list_recent_blocks(&self) -> Vec<RecentBlock> {
         self.timelines.list_recent_blocks()
     }
+
+    /// Returns true for a standalone node that expects no peer.
+    pub fn is_whole_network(&self) -> bool {
+        let NodeConfig { is_standalone, peers, private_peers, .. } = &self.config;
+        *is_standalone
+            && peers.is_empty()
+            && private_peers.is_empty()
+            && self.get_roster().is_none()
+    }
 }

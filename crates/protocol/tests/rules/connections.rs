@@ -141,3 +141,14 @@ fn roster_update_adds_and_removes_nodes_without_a_restart() {
     assert_eq!(network.get_node(5).get_status().roster_version, Some(3));
     network.assert_on_time(&Block::new(PRODUCER, 1, MIB));
 }
+
+#[test]
+fn publish_is_unreached_only_at_a_node_that_expects_peers() {
+    for (node_count, expected) in [(1, None), (2, Some(1))] {
+        let mut network = Network::start_line(node_count);
+        (1..node_count).for_each(|node| network.crash_node(node));
+        network.publish_witness(&Block::new(PRODUCER, 1, MIB));
+        network.advance_time(4000);
+        assert_eq!(network.get_node(PRODUCER).get_unreached_height(), expected);
+    }
+}

@@ -70,13 +70,8 @@ pub(super) fn list_warnings(
     let identities = api.relay.engine.query_node(|node| node.list_small_segment_peers());
     let labels = Vec::from_iter(identities.into_iter().map(|it| api.relay.engine.get_label(it)));
     warnings.extend((!labels.is_empty()).then(|| describe_small_segments(&labels)));
-    let is_whole_network = |node: &RelayNode| {
-        let config = node.get_config();
-        config.is_standalone
-            && (config.peers.is_empty() && config.private_peers.is_empty())
-            && node.get_roster().is_none()
-    };
-    if status.connected_peer_count == 0 && !api.relay.engine.query_node(is_whole_network) {
+    if status.connected_peer_count == 0 && !api.relay.engine.query_node(RelayNode::is_whole_network)
+    {
         warnings.push("no peer is connected: `witness-relay peers` shows why".to_owned());
     }
     if let (Some(tip_height), Some(last_height)) = (status.tip_height, status.schedule_last_height)

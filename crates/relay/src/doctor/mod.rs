@@ -159,6 +159,7 @@ impl<'a> Doctor<'a> {
             identity: self.files.identity_key.get_public_key(),
             has_producer_key: !self.files.producer_keys.is_empty() || self.config.signer.is_some(),
             latest_roster: self.latest_roster.as_deref(),
+            active_roster: self.stored_rosters.get_active().map(Arc::as_ref),
         }
     }
 
@@ -166,7 +167,9 @@ impl<'a> Doctor<'a> {
     /// address to others.
     fn list_members(&self) -> Vec<Member> {
         let (network, identity) = (&self.config.network, self.files.identity_key.get_public_key());
-        let roster = self.latest_roster.as_deref().filter(|roster| {
+        // The nodes that only a pending roster lists need not run yet.
+        let roster = self.get_settings().find_listing_active_roster();
+        let roster = roster.or(self.latest_roster.as_deref()).filter(|roster| {
             network.peers.is_empty()
                 || (network.listen_address.is_some() && roster.find_node(&identity).is_some())
         });

@@ -30,12 +30,14 @@ pub(crate) struct NodeSettings<'a> {
     pub(crate) identity: PublicKey,
     pub(crate) has_producer_key: bool,
     pub(crate) latest_roster: Option<&'a Roster>,
+    /// `latest_roster` may still be pending.
+    pub(crate) active_roster: Option<&'a Roster>,
 }
 
-impl NodeSettings<'_> {
+impl<'a> NodeSettings<'a> {
     pub(crate) fn check_settings(&self) -> Vec<Finding> {
         let warnings = [self.check_membership(), self.check_listener(), self.check_own_blocks()];
-        let Self { network, identity, has_producer_key, latest_roster } = self;
+        let Self { network, identity, has_producer_key, latest_roster, .. } = self;
         let group_warnings =
             list_roster_warnings(network, identity, *has_producer_key, *latest_roster);
         let warnings = warnings.into_iter().flatten().chain(group_warnings);
@@ -47,12 +49,25 @@ impl NodeSettings<'_> {
         self.network.uplink_mbit.or_else(listed_mbit).unwrap_or(DEFAULT_UPLINK_MBIT)
     }
 
+    /// Returns the active roster if it lists this node.
+    pub(super) fn find_listing_active_roster(&self) -> Option<&'a Roster> {
+        self.active_roster.filter(|roster| roster.find_node(&self.identity).is_some())
+    }
+
     /// Checks that the node can have peers.
     fn check_membership(&self) -> Option<String> {
         let network = self.network;
         let warning = match self.latest_roster.map(|it| it.find_node(&self.identity).is_some()) {
             Some(true) if network.listen_address.is_none() => {
                 "the roster lists this node, but it has no listen_address: set network.listen_address"
+            }
+            Some(false)
+                if network.peers.is_empty() && self.find_listing_active_roster().is_some() =>
+            {
+                let Roster { version, effective_height, .. } = self.latest_roster?;
+                return Some(format!(
+                    "roster {version} removes this node: keep it running until height {effective_height} is final"
+                ));
             }
             Some(false) if network.peers.is_empty() => {
                 "the roster does not list this identity, so no peer admits it: apply one that does"

@@ -9,7 +9,7 @@ mod web3signer;
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::fs::{MetadataExt, fchown};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -20,6 +20,7 @@ use witness_commitment::{
 
 pub use self::keystore::{Keystore, Password};
 pub use self::web3signer::Web3Signer;
+use crate::file_access::copy_access;
 use crate::files::{
     create_file, get_parent_directory, has_other_lock, read_text, sync_parent_directory,
 };
@@ -191,9 +192,7 @@ pub fn encrypt_key_file(
         let is_in_use = has_other_lock(&old_file, 0, 0).unwrap_or(false);
         ensure!(!is_in_use, "a relay or signer is using the key: stop it first");
         let mut file = tempfile::NamedTempFile::new_in(get_parent_directory(&path))?;
-        fchown(&file, Some(metadata.uid()), Some(metadata.gid()))?;
-        copy_access_control_list(&old_file, file.as_file())?;
-        file.as_file().set_permissions(metadata.permissions())?;
+        copy_access(&old_file, file.as_file(), 0o7777)?;
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;
         file.persist(&path).map_err(|error| error.error)?;
@@ -201,22 +200,6 @@ pub fn encrypt_key_file(
     };
     replace_file().with_context(|| format!("cannot replace {}", path.display()))?;
     Ok(key)
-}
-
-/// Gives `target` the POSIX ACL of `source`, in place of any that it has inherited from its directory.
-fn copy_access_control_list(source: &File, target: &File) -> rustix::io::Result<()> {
-    use rustix::fs::{XattrFlags, fgetxattr, fremovexattr, fsetxattr};
-    use rustix::io::Errno;
-    const NAME: &str = "system.posix_acl_access";
-    // The longest value of an extended attribute.
-    let mut value = vec![0; 1 << 16];
-    let result = match fgetxattr(source, NAME, &mut value[..]) {
-        Ok(len) => return fsetxattr(target, NAME, &value[..len], XattrFlags::empty()),
-        Err(Errno::NODATA) => fremovexattr(target, NAME),
-        Err(error) => Err(error),
-    };
-    result
-        .or_else(|error| matches!(error, Errno::NODATA | Errno::NOTSUP).then_some(()).ok_or(error))
 }
 
 /// Reads the password in `path`, if there is one.

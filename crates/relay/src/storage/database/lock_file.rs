@@ -1,12 +1,13 @@
 //! The file beside a database that excludes a second process, and confirms the latest commit.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, MetadataExt, fchown};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use super::DatabaseError;
-use crate::files::{create_directory, get_parent_directory};
+use crate::file_access::{create_file_like, create_inheriting_directory};
+use crate::files::get_parent_directory;
 
 /// The position of `database_id` in a lock file, after the sequence number and its complement.
 const DATABASE_ID_OFFSET: u64 = 16;
@@ -61,33 +62,11 @@ fn open_lock_file(path: &Path) -> io::Result<File> {
 }
 
 pub(super) fn create_lock_file(path: &Path) -> Result<File, DatabaseError> {
-    let directory = get_parent_directory(path);
-    create_directory(directory)?;
+    create_inheriting_directory(get_parent_directory(path))?;
     let file = match create_file_like(&get_lock_path(path), path) {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => open_lock_file(path)?,
         result => result?,
     };
-    // Without a database, only the directory shows the service's user. Only root may do this.
-    if !path.exists()
-        && let Ok(metadata) = fs::metadata(directory)
-        && file.metadata()?.uid() != metadata.uid()
-    {
-        _ = fchown(&file, Some(metadata.uid()), Some(metadata.gid()));
-    }
     file.try_lock()?;
-    Ok(file)
-}
-
-/// Creates `path` with the owner and the mode of `database_path`, if that exists. A command that
-/// runs as root must leave files that the service's user can open.
-pub(super) fn create_file_like(path: &Path, database_path: &Path) -> io::Result<File> {
-    let file = File::create_new(path)?;
-    if let Ok(metadata) = fs::metadata(database_path)
-        && file.metadata()?.uid() != metadata.uid()
-        // Only root may do this. Any other user keeps the file.
-        && fchown(&file, Some(metadata.uid()), Some(metadata.gid())).is_ok()
-    {
-        file.set_permissions(metadata.permissions())?;
-    }
     Ok(file)
 }

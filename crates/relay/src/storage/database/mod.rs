@@ -38,10 +38,10 @@ use self::content::{
 };
 pub use self::error::DatabaseError;
 use self::lock_file::{
-    Confirmation, create_file_like, create_lock_file, read_confirmation, read_confirmed_sequence,
-    write_confirmation,
+    Confirmation, create_lock_file, read_confirmation, read_confirmed_sequence, write_confirmation,
 };
 pub(crate) use self::lock_file::{check_lock_file, get_lock_path};
+use crate::file_access::create_file_like;
 use crate::files::{has_other_lock, sync_parent_directory};
 
 /// A store that replaces a lost one skips more sequence numbers than that one can have used in one

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -14,7 +14,6 @@ use super::migration::Migration;
 use super::paths::{KeyConfig, RecordPaths};
 use super::state::SignedState;
 use crate::files::{get_parent_directory, read_text, sync_parent_directory};
-use crate::storage::database::get_lock_path;
 
 /// A signing record after an import or an export.
 pub struct RecordSummary {
@@ -44,12 +43,9 @@ impl KeyConfig {
     ) -> Result<RecordSummary> {
         let imported = file.map(|path| self.read_interchange(path, producer)).transpose()?;
         let paths = self.select_key(imported.as_ref().map(|it| it.producer).or(producer))?;
-        let new_paths = Vec::from_iter(paths.record.ancestors().take_while(|path| !path.exists()));
-        let result = RecordFile::lock(&paths).and_then(|record_file| {
-            import_state(&paths, record_file, file.zip(imported), min_height)
-        });
-        inherit_owner(&new_paths);
-        result.map(|state| summarize_record(paths.record.clone(), &state))
+        let state =
+            import_state(&paths, RecordFile::lock(&paths)?, file.zip(imported), min_height)?;
+        Ok(summarize_record(paths.record, &state))
     }
 
     /// Deactivates the record of `producer`, and then creates `file` with its content.
@@ -178,17 +174,6 @@ fn write_interchange(file: &mut File, interchange: &Interchange) -> std::io::Res
     file.write_all(text.as_bytes())?;
     file.set_len(text.len() as u64)?;
     file.sync_all()
-}
-
-/// Gives `new_paths`, a record and its new ancestors, the owner of the directory above them. A command
-/// that runs as root must leave files that the service's user can replace.
-fn inherit_owner(new_paths: &[&Path]) {
-    let parent = new_paths.iter().rfind(|path| path.exists()).map(|it| get_parent_directory(it));
-    let Some(Ok(metadata)) = parent.map(fs::metadata) else { return };
-    for path in new_paths.iter().map(PathBuf::from).chain([get_lock_path(new_paths[0])]) {
-        // Only root may do this. Any other user keeps the files.
-        _ = chown(path, Some(metadata.uid()), Some(metadata.gid()));
-    }
 }
 
 fn summarize_record(path: PathBuf, state: &SignedState) -> RecordSummary {

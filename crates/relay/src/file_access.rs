@@ -1,0 +1,61 @@
+//! The owner and the permissions of new files. A command that runs as root must leave files that the
+//! service's user can open and replace.
+
+use std::fs::{File, Permissions};
+use std::io;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::path::Path;
+
+use rustix::fs::{XattrFlags, fgetxattr, fremovexattr, fsetxattr};
+use rustix::io::Errno;
+use rustix::process::geteuid;
+
+use crate::files::{create_directory, get_parent_directory};
+
+const ACL_ATTRIBUTE: &str = "system.posix_acl_access";
+/// The longest value of an extended attribute.
+const ATTRIBUTE_LEN_MAX: usize = 1 << 16;
+
+/// Creates `path` for those who can write `template_path`, or its directory if that does not exist.
+pub(crate) fn create_file_like(path: &Path, template_path: &Path) -> io::Result<File> {
+    let file = File::create_new(path)?;
+    let template_path =
+        if template_path.exists() { template_path } else { get_parent_directory(path) };
+    inherit_access(template_path, &file, 0o664);
+    Ok(file)
+}
+
+/// Durably creates the missing directories of `path`, for those who can write the one above them.
+pub(crate) fn create_inheriting_directory(path: &Path) -> io::Result<()> {
+    let is_missing = |path: &&Path| !path.as_os_str().is_empty() && !path.exists();
+    for path in Vec::from_iter(path.ancestors().take_while(is_missing)).into_iter().rev() {
+        create_directory(path)?;
+        inherit_access(get_parent_directory(path), &File::open(path)?, 0o2775);
+    }
+    Ok(())
+}
+
+/// Any other user than root keeps `file`. So does root where it alone can write, or lacks the right.
+fn inherit_access(template_path: &Path, file: &File, mode_mask: u32) {
+    if geteuid().is_root()
+        && let Ok(template) = File::open(template_path)
+        && template.metadata().is_ok_and(|it| it.uid() != 0 || it.mode() & 0o020 != 0)
+    {
+        _ = copy_access(&template, file, mode_mask);
+    }
+}
+
+/// Gives `target` the owner, the group, the POSIX ACL, and the bits `mode_mask` of the mode of `source`.
+pub(crate) fn copy_access(source: &File, target: &File, mode_mask: u32) -> io::Result<()> {
+    let (metadata, mut acl) = (source.metadata()?, vec![0; ATTRIBUTE_LEN_MAX]);
+    fchown(target, Some(metadata.uid()), Some(metadata.gid()))?;
+    match fgetxattr(source, ACL_ATTRIBUTE, &mut acl[..]) {
+        Ok(len) => fsetxattr(target, ACL_ATTRIBUTE, &acl[..len], XattrFlags::empty())?,
+        // `target` may have inherited one from its directory.
+        Err(Errno::NODATA) => _ = fremovexattr(target, ACL_ATTRIBUTE),
+        Err(Errno::NOTSUP) => {}
+        Err(error) => return Err(error.into()),
+    }
+    // With an ACL, the group's bits are its mask.
+    target.set_permissions(Permissions::from_mode(metadata.mode() & mode_mask))
+}

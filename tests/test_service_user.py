@@ -1,0 +1,78 @@
+"""A relay that runs as a service's user, with files that root has left."""
+
+import os
+import shutil
+import struct
+import subprocess
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from relay import Network, Relay, format_block, format_toml, run_command
+
+USER_ID = 10001
+
+
+@pytest.fixture
+def relay(network: Network, tmp_path: Path) -> Iterator[Relay]:
+    """A standalone producer without a record. Its user can write only to `relay.directory`."""
+    if os.geteuid() != 0:
+        pytest.skip("a change of the user needs root")
+    relay = network.add_relay()
+    del relay.settings["network.roster_file"]
+    relay.settings |= {"network.standalone": True, "signing_record_directory": "signed/records"}
+    (relay.directory / "producer.key.unused").unlink()
+    (relay.directory / "config.toml").write_text(format_toml(relay.settings))
+    # The user cannot enter pytest's directories, and perhaps not the repository.
+    with tempfile.TemporaryDirectory(dir="/tmp") as name:
+        os.chmod(name, 0o755)
+        relay.binary = Path(shutil.copy(relay.binary, name))
+        relay.directory = Path(shutil.move(relay.directory, name))
+        run_command("chown", "-R", f"{USER_ID}:{USER_ID}", relay.directory)
+        user_options = (f"--reuid={USER_ID}", f"--regid={USER_ID}", "--clear-groups")
+        relay.command_prefix = ("setpriv", *user_options)
+        yield relay
+        relay.kill()
+
+
+def share_through_group(directory: Path) -> None:
+    os.chown(directory, 0, USER_ID)
+    directory.chmod(0o2770)
+
+
+def share_through_acl(directory: Path) -> None:
+    entries = [(0x01, 7, -1), (0x02, 7, USER_ID), (0x04, 0, -1), (0x10, 7, -1), (0x20, 0, -1)]
+    value = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
+    os.setxattr(directory, "system.posix_acl_access", value)
+
+
+@pytest.mark.parametrize("case", ["group", "acl", "damaged_record", "failed_export"])
+def test_service_signs_after_an_import_by_root(network: Network, relay: Relay, case: str) -> None:
+    directory = relay.directory / "signed"
+    if case == "damaged_record":
+        relay.run_cli("key", "import", "--min-height", 0)
+        [record] = directory.glob("*/*.redb")
+        os.truncate(record, 4096)
+    elif case == "failed_export":
+        with pytest.raises(subprocess.CalledProcessError):
+            relay.run_cli("key", "export", "record.json", umask=0o077)
+    else:
+        directory.mkdir()
+        (share_through_group if case == "group" else share_through_acl)(directory)
+    relay.run_cli("key", "import", "--min-height", 0, umask=0o077)
+    network.start()
+    assert relay.send_request("PUT", f"/v1/witnesses/{format_block(1)}", b"first").status == 200
+
+
+@pytest.mark.parametrize(("mode", "is_usable"), [(0o640, True), (0o440, False)])
+def test_config_check_fails_on_a_token_mode_that_the_service_cannot_correct(
+    relay: Relay, mode: int, is_usable: bool
+) -> None:
+    relay.settings["api.token_mode"] = "0640"
+    (relay.directory / "config.toml").write_text(format_toml(relay.settings))
+    os.chown(relay.directory / "api.token", 0, USER_ID)
+    (relay.directory / "api.token").chmod(mode)
+    command = [*relay.command_prefix, str(relay.binary), "config", "check"]
+    process = subprocess.run(command, cwd=relay.directory, capture_output=True, check=False)
+    assert (process.returncode == 0, b"run chmod" in process.stderr) == (is_usable, not is_usable)
