@@ -1,6 +1,6 @@
 //! What the validator has said about the chain: its view and its headers.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use witness_commitment::{Hash, PublicKey, VerifiedAnnouncement};
 use witness_primitives::{SECOND_US, Timestamp};
@@ -48,6 +48,8 @@ impl HeaderEntry {
 pub(crate) struct Chain {
     view: ChainView<Schedule>,
     pub final_turns: FinalTurns,
+    /// The keys that the validator has tried to publish at a flooded height. Catch-up drops none of them.
+    pub publish_keys: BTreeSet<CommitmentKey>,
     headers: BTreeMap<BlockId, HeaderEntry>,
     /// The headers that count toward `header_count_max`, in the order of their latest posts.
     evictable_blocks: BTreeMap<u64, BlockId>,
@@ -69,6 +71,7 @@ impl Chain {
         Self {
             view,
             final_turns,
+            publish_keys: BTreeSet::new(),
             headers,
             evictable_blocks,
             last_sequence: 0,

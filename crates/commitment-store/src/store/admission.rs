@@ -76,11 +76,12 @@ impl CommitmentStore {
         (1..=self.witness_limits.get_limit(commitment.height)).contains(&commitment.witness_len)
     }
 
-    /// Returns true if catch-up may have dropped `key` for its siblings. Only its header lets the
-    /// node choose, because that repeats catch-up.
+    /// Returns true if catch-up may have dropped `key` for its siblings. Only its header or its
+    /// publish lets the node choose, because each repeats catch-up.
     pub(super) fn may_be_dropped_sibling(&self, key: &CommitmentKey) -> bool {
         self.catch_up.has_overflow(key.height)
             && !self.chain.has_header(key)
+            && !self.chain.publish_keys.contains(key)
             && self.table.list_siblings(key).count() >= BLOCKS_PER_HEIGHT_MAX
     }
 
@@ -89,7 +90,8 @@ impl CommitmentStore {
             true => SENTRY_BLOCKS_PER_HEIGHT_MAX,
             false => BLOCKS_PER_HEIGHT_MAX,
         };
-        self.may_be_dropped_sibling(key) || self.has_unconfirmed_siblings(key, count_max)
+        !self.chain.publish_keys.contains(key)
+            && (self.may_be_dropped_sibling(key) || self.has_unconfirmed_siblings(key, count_max))
     }
 
     /// Returns true if neither the signer's quota nor the shared budget for forwarding applies to `key`.

@@ -141,6 +141,19 @@ impl CommitmentStore {
         self.outputs.push_back(Output::BlockChanged(key.get_block()));
     }
 
+    /// Asks the peers for `block` if catch-up may have dropped it for its siblings. [`Self::check_publish`]
+    /// then returns `NotReady` until they have replied, instead of `TooManyBlocks`.
+    pub fn prepare_publish(&mut self, now: Timestamp, block: BlockId) {
+        if let Err(PublishError::TooManyBlocks { height, .. }) = self.check_publish(block) {
+            let (key, finalized_height) =
+                (self.chain.get_scheduled_key(block), self.get_finalized_height());
+            self.chain.publish_keys.retain(|it| Some(it.height) > finalized_height);
+            self.chain.publish_keys.extend(key);
+            self.catch_up.start_round(&Heights::from_height(height).into());
+            self.send_requests(now);
+        }
+    }
+
     /// Returns who must sign `block`, and what it has signed. Call it before the upload and again
     /// before signing.
     pub fn check_publish(&self, block: BlockId) -> Result<PublishTarget, PublishError> {

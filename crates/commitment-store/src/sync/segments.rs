@@ -207,6 +207,7 @@ fn find_next_block(
     let keys = Vec::from_iter(entries.filter(|key| chain.is_scheduled(key)));
     let next_block = if catch_up.has_overflow(height) && keys.len() >= BLOCKS_PER_HEIGHT_MAX {
         let keys = keys.into_iter().chain(chain.list_headers(Heights::from_height(height)));
+        let keys = keys.chain(chain.publish_keys.iter().copied().filter(|it| it.height == height));
         let admissible = keys.map(|key| key.get_block()).filter(|it| *it <= block).max();
         admissible.or(height.checked_sub(1).map(BlockId::build_last))
     } else if height < request.last_block.height {

@@ -148,3 +148,22 @@ fn sentry_with_proofs_of_many_siblings_above_the_lost_choice_is_awaited() {
     }
     assert_choice_is_recovered(network, sign_block(10));
 }
+
+#[test]
+fn publish_at_a_flooded_height_recovers_a_skipped_sibling_or_signs_a_new_one() {
+    let network = start_beside_filled_sentry(1, 900, 150);
+    let mut network = assert_choice_is_recovered(network, sign_block(10));
+    for (index, is_signed) in [(5, true), (1000, false)] {
+        let announcement = sign_indexed_sibling(FIRST_FILLED_HEIGHT, index, 2);
+        let block = get_block(&announcement);
+        network.wait_until(|it| {
+            it.get_store(0).check_publish(block).err() != Some(PublishError::NotReady)
+        });
+        let result = network.get_store(0).check_publish(block);
+        assert!(matches!(result, Err(PublishError::TooManyBlocks { .. })), "{result:?}");
+        network.call_store(0, |store, now| store.prepare_publish(now, block));
+        network.wait_until(|it| it.get_store(0).check_publish(block).is_ok());
+        let existing = network.get_store(0).check_publish(block).unwrap().existing;
+        assert_eq!(existing, is_signed.then_some(announcement));
+    }
+}

@@ -71,6 +71,12 @@ impl<S: ChunkScheme> Node<S> {
         Ok(overriding_turns)
     }
 
+    /// Call it when [`Self::check_publish`] returns `TooManyBlocks`. It asks the peers for `block`.
+    pub fn prepare_publish(&mut self, now: Timestamp, block: BlockId) {
+        self.store.prepare_publish(now, block);
+        self.route_outputs(now);
+    }
+
     fn handle_view_change(&mut self, now: Timestamp, previous: &ChainView<Schedule>) {
         if self.store.get_finalized_height() != previous.finalized_height {
             self.final_header_height = None;

@@ -31,7 +31,6 @@ pub(super) enum Cause {
     Equivocated,
     Finalized,
     HeightClosed,
-    TooManyBlocks,
     CommitmentConflict,
     NotEquivocated(WitnessState),
     /// A verdict has no root, and no read is on record.
@@ -101,7 +100,6 @@ impl Cause {
             Self::Equivocated => (409, "equivocated", false),
             Self::Finalized => (409, "finalized", false),
             Self::HeightClosed => (409, "height_closed", false),
-            Self::TooManyBlocks => (409, "too_many_blocks", false),
             Self::CommitmentConflict => (409, "commitment_conflict", false),
             Self::NotEquivocated(state) => (409, "not_equivocated", is_pending(state)),
             // Only a verdict that blames nobody can do without a read.

@@ -99,6 +99,11 @@ async fn receive_upload(
     };
     let deadline = WaitQuery { timeout_ms: query.timeout_ms }.compute_deadline();
     api.wait_for_catch_up(block, deadline, get_waiting_for).await?;
+    let result = api.relay.engine.query_node(|node| node.check_publish(block));
+    if matches!(result, Err(PublishError::TooManyBlocks { .. })) {
+        api.relay.engine.update_node(|node, now| node.prepare_publish(now, block));
+        api.wait_for_catch_up(block, deadline, get_waiting_for).await?;
+    }
     // Until then, the peers may have a roster or a limit that this node lacks.
     let len_max = api.relay.engine.query_node(|node| {
         let existing = node.check_publish(block).ok().and_then(|target| target.existing);
@@ -265,14 +270,15 @@ fn check_target(target: &PublishTarget, commitment: &Commitment) -> Result<(), A
 
 fn describe_publish_error(error: PublishError) -> ApiError {
     match error {
-        PublishError::NotReady => ApiError::not_ready(WaitingFor::Peers),
+        PublishError::NotReady | PublishError::TooManyBlocks { .. } => {
+            ApiError::not_ready(WaitingFor::Peers)
+        }
         PublishError::Unscheduled { .. } => ApiError::new(Cause::NotScheduled, error),
         PublishError::Finalized { .. } => ApiError::new(Cause::Finalized, error),
         PublishError::Equivocated => ApiError::new(Cause::Equivocated, error),
         PublishError::StoreFull { .. } => {
             ApiError::storage_failed(format!("{error}: send PUT /v1/finalized"))
         }
-        PublishError::TooManyBlocks { .. } => ApiError::new(Cause::TooManyBlocks, error),
     }
 }
 
@@ -332,7 +338,11 @@ async fn is_signed(api: &Api, block: BlockId, named: Option<PublicKey>) -> bool 
                     || target.header_root.is_some()
             }
             // Until catch-up ends, a peer may have a signature that the signing record has lost.
-            Err(PublishError::Equivocated | PublishError::NotReady) => true,
+            Err(
+                PublishError::Equivocated
+                | PublishError::NotReady
+                | PublishError::TooManyBlocks { .. },
+            ) => true,
             Err(_) => node.get_commitment(block).is_some(),
         };
         (node.get_schedule().get_producer(block.height), is_known)

@@ -191,3 +191,28 @@ async fn pin_needs_the_length_where_both_sides_have_its_root() {
     node.client.put_pin(1, block.hash, pin).await.unwrap();
     node.assert_delivers(&block).await;
 }
+
+#[tokio::test]
+async fn producer_needs_no_header_at_a_height_whose_siblings_catch_up_has_dropped() {
+    let mut network = Network::start_line(2).await;
+    let blocks = [1, 2, 3, 4, 5, 6, 7]
+        .map(|it| Block { hash: witness_commitment::Hash([it; 32]), ..Block::generate(1, 100) });
+    for block in &blocks[..6] {
+        network[1].post_header(block).await;
+        network[0].publish_witness(block).await.unwrap();
+        network[1].assert_delivers(block).await;
+    }
+    let node = &mut network[0];
+    node.stop().await;
+    std::fs::remove_dir_all(node.get_data_directory()).unwrap();
+    node.start_ready().await;
+    for block in blocks.iter().rev() {
+        let request_line = format!("PUT {}?timeout_ms=30000", block.get_witness_path());
+        let response = node.send_request(&request_line, &block.witness).await;
+        assert_eq!(response.status, 200, "{}", response.json);
+        let response = node.send_request(&request_line, block.with_other_witness().witness).await;
+        assert_eq!(response.json["code"], "witness_conflict");
+    }
+    network[1].assert_delivers(&blocks[6]).await;
+    network.assert_no_blame().await;
+}

@@ -2,8 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use witness_scenario::{Block, ProducerFault};
-
 use crate::due::{Obligation, RECOVERY_US};
 use crate::run::{NEVER_US, Run};
 use crate::violation::{Violations, convert_to_ms};
@@ -58,17 +56,6 @@ fn add_violations(
     }
 }
 
-/// Part of the message of the API's error `too_many_blocks`.
-const FULL_HEIGHT_MESSAGE: &str = "commitments without a header";
-
-/// After a reorg, a producer can return to a height that its own flood has filled with commitments.
-fn is_flooded_by_own_producer(run: &Run, block: &Block) -> bool {
-    run.plan.blocks[..block.sequence].iter().any(|earlier| {
-        (earlier.height, earlier.producer) == (block.height, block.producer)
-            && matches!(earlier.fault, Some(ProducerFault::FloodCommitments { .. }))
-    })
-}
-
 /// The publish call of a running producer succeeds, and a witness that it confirms is never lost.
 fn check_publish(run: &Run, obligation: &Obligation, violations: &mut Violations) {
     let block = obligation.block;
@@ -78,9 +65,7 @@ fn check_publish(run: &Run, obligation: &Obligation, violations: &mut Violations
         if obligation.exemption == Some(Exemption::NoConnectedNode) {
             let detail = format!("{name}: no running honest node is connected to the producer");
             violations.add_violation(Rule::NoDueNode, detail);
-        } else if let Some(error) = &run.blocks[block.sequence].publish_error
-            && !(error.contains(FULL_HEIGHT_MESSAGE) && is_flooded_by_own_producer(run, block))
-        {
+        } else if let Some(error) = &run.blocks[block.sequence].publish_error {
             violations.add_violation(
                 Rule::FailedPublish,
                 format!("{name}: the publish call failed: {error}"),

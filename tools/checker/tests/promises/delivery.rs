@@ -299,18 +299,10 @@ fn publish_call_of_a_running_producer_must_succeed() {
 }
 
 #[test]
-fn flooder_may_be_refused_only_at_the_height_that_it_has_flooded() {
+fn flooder_must_not_be_refused_at_the_height_that_it_has_flooded() {
     let flood = build_producer_fault("flood_commitments", "count = 30");
-    let reorg = "[[reorgs]]\nblock_index = 2\ndepth = 1";
-    let full_height = "height 2 already has 4 commitments without a header";
-    for (reorg, error, expected) in [
-        (reorg, full_height, &[][..]),
-        (reorg, "no space for the witness", &[Rule::FailedPublish]),
-        ("", full_height, &[Rule::FailedPublish]),
-    ] {
-        let mut fixture = Fixture::new(&format!("{flood}{reorg}"));
-        let error = Some(error.into());
-        fixture.add_record(4100, 0, Event::PublishFinished { block: 2, error });
-        fixture.assert_rules(expected);
-    }
+    let mut fixture = Fixture::new(&format!("{flood}[[reorgs]]\nblock_index = 2\ndepth = 1"));
+    let error = Some("height 2 already has 4 commitments without a header".into());
+    fixture.add_record(4100, 0, Event::PublishFinished { block: 2, error });
+    fixture.assert_rules(&[Rule::FailedPublish]);
 }

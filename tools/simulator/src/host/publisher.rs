@@ -109,13 +109,18 @@ impl Host {
 
     /// Returns whether the relay may sign `block` now. Ends the call if it never will.
     fn check_publish(&mut self, block: usize, context: &Context) -> bool {
-        let Some(relay) = self.relay.as_ref().filter(|relay| !relay.is_paused()) else {
+        let Some(relay) = self.relay.as_mut().filter(|relay| !relay.is_paused()) else {
             return false;
         };
-        let error = match relay.engine.get_node().check_publish(self.setup.get_block_id(block)) {
+        let block_id = self.setup.get_block_id(block);
+        let error = match relay.engine.get_node().check_publish(block_id) {
             // With another producer, the schedule update that names this node has not arrived.
             Ok(target) => return target.producer == self.setup.keys.producers[context.node],
             Err(PublishError::NotReady | PublishError::Unscheduled { .. }) => return false,
+            Err(PublishError::TooManyBlocks { .. }) => {
+                relay.call_node(context.now, |node, now| node.prepare_publish(now, block_id));
+                return false;
+            }
             Err(error) => error,
         };
         self.end_publish(block, Some(error.to_string()), context.now);
