@@ -7,6 +7,7 @@ use witness_client::types::{Header, PostedHeader, WitnessState};
 use witness_commitment::{CHUNK_LEN, Hash};
 
 use crate::signer::try_publish;
+use crate::support::http::read_head;
 use crate::support::peer::TestPeer;
 use crate::support::*;
 
@@ -186,17 +187,20 @@ async fn refused_view_applies_none_of_its_many_headers() {
 }
 
 #[tokio::test]
-async fn view_applies_wholly_although_its_client_resets_the_connection() {
+async fn view_applies_wholly_although_its_handler_is_cancelled() {
     let (network, block) = (Network::start_line(1).await, Block::generate(1, 10));
     let (node, mut body) = (&network[0], serde_json::json!(build_view(0, Some(5000))));
     body["headers"] = serde_json::json!(build_headers(&block, 30_000));
     let body = body.to_string();
-    let head = format!("Content-Type: application/json\r\nContent-Length: {}\r\n", body.len());
+    let head = format!(
+        "Request-Sequence: 1/1\r\nContent-Type: application/json\r\nContent-Length: {}\r\n",
+        body.len()
+    );
     let mut stream = node.send_head("PUT /v1/chain", &head).await;
     tokio::io::AsyncWriteExt::write_all(&mut stream, body.as_bytes()).await.unwrap();
     let get_status = async || node.client.get_status().await.unwrap();
     wait_until("a header has applied", async || get_status().await.header_height.is_some()).await;
-    stream.set_zero_linger().unwrap();
+    read_head(&mut node.send_head("GET /v1/status", "Request-Sequence: 1/2\r\n").await).await;
     drop(stream);
     let has_last_header = async || get_status().await.header_height == Some(30_000);
     wait_until("the last header has applied", has_last_header).await;
