@@ -11,7 +11,7 @@
 **Fix.** After an empty or restored store, the heights up to the highest header of the start need replies from over half of the voters, or 30 s. A witness is delivered only after its header,
 so those are all that the validator can have read.
 
-**Cost.** While half of its peers are silent, such a node delays those blocks and its readiness by 30 s. Later blocks, headers with roots and restarts with an intact store do not wait.
+**Cost.** While half of its peers are silent, such a node delays those blocks, its readiness, and so its reads of final blocks, by 30 s. Later blocks, headers with roots and restarts with an intact store do not wait.
 
 **Still open.** The holders are silent for longer, or are a minority, or the store is a snapshot that looks intact. See [Silent holders](../silent-holders.md).
 
