@@ -60,6 +60,7 @@ Simulated, ms at the last node, 60 MiB unless stated. "Before" is release 0.5.0 
 |---|--:|--:|
 | 800 nodes, a fifth beside the producer: a false spread (two blocks) | 4,647; 3,938 | 985; 1,075* |
 | …inverted offers: they claim what they drop, and deny the rest | 1,988; 1,598 | 1,208; 1,042* |
+| …both with a second seed | | 1,125; 1,015. Inverted: **2,116**; 945 |
 | …trickled offers (four blocks) | not finished | 769 to 779* |
 | 800 nodes, a far region reports a round trip of 0 | 735 | 736* |
 | `attacks/false-spread`, 600 nodes | 2,426 | 1,238 |
@@ -91,6 +92,9 @@ Figures with * preceded the order of absent chunks, below. The false round trips
 
 ## What is left
 
+- **Liars that invert their offers can still make a block late:** 2,116 in one of four blocks with a fifth beside the producer. That run was not traced. With three quarters of the producer's region lying, 120 nodes took 1,882 to 1,997.
+  Such liars look like honest recipients, and take their share of the repeats. The expected failure is `block_meets_the_deadline_if_most_recipients_invert_their_offers` in `tools/simulator/tests/promises/late_blocks.rs`.
+  Untried: a larger pool, so that the faulty fifth is a third of it; and the offers of the producer's distant neighbors as a tie-break, since the fifth cannot be most of both groups.
 - **About 33 liars can still make a block late, by a little:** 1,677 in the one run with 800 nodes, and none of six runs with 300. The producer must send two thirds of the witness again, and starts only after its first copy.
   A fifth beside the producer gets that many in one block of 250.
 - **More than about 40 liars among 48 recipients** still delay a block by seconds: 42 took 3.2 s with 300 nodes. With half of the sample faulty, that is about one block in a million.

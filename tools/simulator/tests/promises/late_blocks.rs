@@ -3,8 +3,9 @@
 
 use std::ops::RangeInclusive;
 
-use witness_checker::Rule;
+use witness_checker::{Rule, check_history};
 use witness_scenario::Plan;
+use witness_simulator::run_scenario;
 
 use crate::links::list_violations;
 
@@ -169,4 +170,24 @@ fn restarted_mesh_node_with_only_distant_peers_meets_the_deadline() {
         faults = [{{ kind = 'crash', at_ms = 300, duration_ms = 3500, nodes.indexes = [21] }}]"
     );
     assert_on_time(Rule::MissedDeadline, 401..=464, &scenario);
+}
+
+/// Three quarters of the producer's region lie. That exceeds the faulty fifth, so the checker exempts
+/// the block. It stands for an unlucky draw of recipients in a large roster.
+#[test]
+#[should_panic(expected = "inverted offers make the block late")]
+fn block_meets_the_deadline_if_most_recipients_invert_their_offers() {
+    let (eu, ap) = (format_group("eu", 60, 1000), format_group("ap", 60, 1000));
+    let plan = Plan::parse(&format!(
+        "seed = 1
+        chain = {{ block_count = 1, witness_kib = [61440], producer_indexes = [0] }}
+        groups = [{{ {eu} }}, {{ {ap} }}]
+        links = [{{ between = ['eu', 'ap'], rtt_ms = 227 }}]
+        adversaries = [{{ kind = 'invert_offers', at_ms = -2000, nodes = {{ fraction = 0.75, region = 'eu' }} }}]"
+    ));
+    let report = check_history(&run_scenario(&plan.unwrap()).unwrap()).unwrap();
+    assert_eq!(report.violations, []);
+    let last_node_ms = report.blocks[0].last_node_ms.expect("the block is delivered");
+    assert!(last_node_ms < 2500.0, "the known delay has grown to {last_node_ms} ms");
+    assert!(last_node_ms <= 1500.0, "inverted offers make the block late: {last_node_ms} ms");
 }
