@@ -208,7 +208,8 @@ async fn p5_caps_tiny_requests_that_each_get_a_reply() {
     for _ in 0..10_000 {
         encode_message(&build_request(id, vec![0]), &mut frames);
     }
-    let (mut reader, mut writer) = tokio::io::split(peer.join_node(&network[1]).await.0.stream);
+    // After `receive_message`, the stream would end within one message, and so end the flood.
+    let (mut reader, mut writer) = tokio::io::split(peer.dial_node(&network[1]).await.0.stream);
     let flood = async {
         // Twice the cap. A write that stalls shows that the node has stopped reading.
         for _ in 0..(32 << 20) / frames.len() {
