@@ -53,10 +53,12 @@ impl Session {
         take_read_len(self.stream.get_mut().0)
     }
 
-    /// Reads the next message. Cancelling the call can lose part of a frame. Until the next call,
-    /// `stream` ends after the bytes that one message can need, so padding cannot prolong a read.
+    /// Reads the next message. Cancelling the call can lose part of a frame. In a query session,
+    /// `stream` then ends after the bytes that one message can need, so padding cannot prolong a read.
     pub async fn receive_message(&mut self) -> io::Result<Message<RawChunk>> {
-        set_limit(self.stream.get_mut().0, MESSAGE_WIRE_BYTES_MAX as u64);
+        if self.is_query {
+            set_limit(self.stream.get_mut().0, MESSAGE_WIRE_BYTES_MAX as u64);
+        }
         let to_io_error = |error| io::Error::new(io::ErrorKind::InvalidData, error);
         let mut prefix = [0; FRAME_PREFIX_LEN];
         self.stream.read_exact(&mut prefix).await?;

@@ -14,6 +14,7 @@ use witness_commitment::{PublicKey, SecretKey};
 use witness_transport::{Connection, Endpoint, HandshakeError, HintKey, Session, tls};
 
 const HELLO: &str = "witness-relay/1/test";
+const QUERY_PROTOCOL: &str = "witness-relay-query/1/test";
 const DIALER_INDEX: u8 = 1;
 const LISTENER_INDEX: u8 = 2;
 const OTHER_INDEX: u8 = 3;
@@ -91,7 +92,7 @@ async fn dialer_does_not_authenticate_to_another_identity() {
 
 #[tokio::test]
 async fn listener_accepts_only_a_dial_with_its_own_hint() {
-    for protocol in [HELLO, "witness-relay-query/1/test"] {
+    for protocol in [HELLO, QUERY_PROTOCOL] {
         for target_index in [Some(LISTENER_INDEX), Some(OTHER_INDEX), None] {
             let (listener, address) = bind_listener().await;
             let dial = dial_unchecked(address, protocol, target_index);
@@ -118,7 +119,8 @@ async fn hello_of_a_mismatch_is_read_within_the_limit_of_the_handshake() {
 async fn message_is_read_within_a_limit_on_its_wire_bytes() {
     let (listener, address) = bind_listener().await;
     let dial = async {
-        send_empty_records(dial_unchecked(address, HELLO, Some(LISTENER_INDEX)).await).await
+        send_empty_records(dial_unchecked(address, QUERY_PROTOCOL, Some(LISTENER_INDEX)).await)
+            .await
     };
     let receive = async {
         let mut session = accept_session(&listener).await.unwrap();
