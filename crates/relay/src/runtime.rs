@@ -373,6 +373,7 @@ fn open_relay(
         build_node_config(config, files, signers.list_producers()),
         stored,
     );
+    node.set_has_credible_records(signers.has_credible_records());
     let retention_blocks = config.storage.retention_blocks.map(u64::from);
     node.configure_history(clock.get_time(), retention_blocks, body_cache.is_archive());
     let engine = match wrapper {

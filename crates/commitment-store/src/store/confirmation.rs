@@ -80,6 +80,11 @@ impl CommitmentStore {
         self.catch_up.set_has_credible_records(has_credible_records);
     }
 
+    /// Returns the value of [`Self::set_has_credible_records`].
+    pub fn has_credible_records(&self) -> bool {
+        self.catch_up.recovery.has_credible_records
+    }
+
     /// Makes a banned `identity` count like a peer that has never replied.
     pub fn remove_votes(&mut self, identity: PublicKey) {
         self.catch_up.remove_votes(identity);

@@ -160,6 +160,10 @@ impl<S: ChunkScheme> Node<S> {
         self.store.set_has_credible_records(has_credible_records);
     }
 
+    pub fn has_credible_records(&self) -> bool {
+        self.store.has_credible_records()
+    }
+
     fn add_connection(
         &mut self,
         now: Timestamp,

@@ -43,9 +43,11 @@ fn start_record_refresh(records: &SigningRecords) {
 pub(crate) async fn track_record_credibility(relay: Arc<crate::state::RelayState>) {
     loop {
         let is_credible = relay.signers.has_credible_records();
-        relay
-            .engine
-            .call_engine(|engine, _| engine.get_node_mut().set_has_credible_records(is_credible));
+        if relay.engine.query_node(|node| node.has_credible_records()) != is_credible {
+            (relay.engine).call_engine(|engine, _| {
+                engine.get_node_mut().set_has_credible_records(is_credible)
+            });
+        }
         tokio::time::sleep(REFRESH_INTERVAL).await;
     }
 }
@@ -138,7 +140,7 @@ impl Signers {
     }
 
     /// A signer process has a disk of its own, so a loss at this relay says nothing against its records.
-    fn has_credible_records(&self) -> bool {
+    pub(crate) fn has_credible_records(&self) -> bool {
         self.records.values().all(|record| record.is_credible())
     }
 
