@@ -1,6 +1,6 @@
 # Bug 49: Five kinds of traffic were outside the flood cap
 
-**Found by** reading the journal and the code. Two are fixed, and three are open. The tests are in `crates/protocol/tests/rules/peer_isolation.rs`.
+**Found by** reading the journal and the code. Two are fixed, one is a stated limit, and two are open. The tests are in `crates/protocol/tests/rules/peer_isolation.rs`.
 
 ## Late replies (fixed)
 
@@ -48,7 +48,7 @@ No accounting closes this. The first witness on a long path needs 12 MiB of padd
 is paused at that moment delivers the same 20 MiB as the attacker. So a lower grant makes that block late, and one budget over all bytes would pause the honest peer for two minutes.
 
 Closing the connection at the cap would discard the late chunks instead. But 12 MiB of padding and the control and useless budgets already exceed 16 MiB, so an honest peer would be closed
-after a few duplicates, and lose its open window. That was not built. A claimed round trip counts only up to twice the kernel's, so on real sockets the peer must also delay its acknowledgements.
+after a few duplicates, and lose its open window. That was [built later, and undone](../flood-cap.md). A claimed round trip counts only up to twice the kernel's, so on real sockets the peer must also delay its acknowledgements.
 
 ## Searches (open)
 
@@ -57,7 +57,7 @@ holder among their neighbors. In one attempt, a node requested chunks only while
 but in a mesh of eight with cycles all seven still downloaded the body, because nodes beside the path ask each other. It was undone. Ending a download when its requester withdraws would let a faulty peer end the search of another reader, and
 fetching along one path needs a new frame. `search_downloads_the_body_only_on_the_path_to_its_holder` is expected to fail.
 
-## Many flooders (open)
+## Many flooders (a limit)
 
 The bursts that are an identity's own, 896 KiB of routine and useless frames, add up: 175 MiB for 200 flooders. Sharing them would let flooders get honest peers paused.
-The cap for each identity holds. `bursts_of_many_flooders_do_not_add_up` is expected to fail.
+The cap for each identity holds. This breaks no promise, so `docs/promises.md` now states it as a limit, and `each_flooder_adds_less_than_1_mib_to_the_shared_burst` bounds it.

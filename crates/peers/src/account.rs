@@ -1,8 +1,11 @@
 //! The budgets, ban and totals of one identity. They survive reconnects.
 
+mod flood_cap;
+
 use witness_commitment::CHUNK_LEN;
 use witness_primitives::{FrameClass, KIB, MILLISECOND_US, SECOND_US, Timestamp, TokenBucket};
 
+use self::flood_cap::FloodCap;
 use crate::PeerCounters;
 use crate::limits::*;
 
@@ -47,6 +50,9 @@ const BAN_RESET_US: u64 = 600 * SECOND_US;
 
 #[derive(Debug, Default)]
 pub(crate) struct Account {
+    flood_cap: FloodCap,
+    /// The end of the period after [`Self::try_discard_backlog`], in which connections carry no padding.
+    near_cap_until: Timestamp,
     control: TokenBucket<CONTROL_BURST_BYTES, CONTROL_BYTES_PER_S>,
     useless: TokenBucket<USELESS_BURST_BYTES, USELESS_BYTES_PER_S>,
     wasted: TokenBucket<WASTED_BURST_BYTES, WASTED_BYTES_PER_S>,
@@ -73,16 +79,24 @@ pub(crate) struct Account {
 
 impl Account {
     pub fn charge_handshake(&mut self, now: Timestamp) {
+        self.flood_cap.charge_bytes(now, HANDSHAKE_COST_BYTES);
         self.useless.charge(now, HANDSHAKE_COST_BYTES);
     }
 
     pub fn charge_frame(&mut self, now: Timestamp, len: u64, class: FrameClass) {
+        if class != FrameClass::Useful {
+            self.flood_cap.charge_bytes(now, len);
+        }
+        self.charge_budgets(now, len, class);
+    }
+
+    fn charge_budgets(&mut self, now: Timestamp, len: u64, class: FrameClass) {
         match class {
             FrameClass::Useful => {}
             FrameClass::Provisional if self.provisional_bytes + len <= PROVISIONAL_BYTES_MAX => {
                 self.provisional_bytes += len
             }
-            FrameClass::Provisional => self.charge_frame(now, len, FrameClass::Control),
+            FrameClass::Provisional => self.charge_budgets(now, len, FrameClass::Control),
             FrameClass::Control if self.control.try_charge(now, len) => {}
             FrameClass::Surplus if self.wasted.get_used_percent(now) < EXCESS_PERCENT => {
                 self.counters.wasted_bytes_received += len;
@@ -118,6 +132,18 @@ impl Account {
         self.suspend_standing(self.throttled_until + FLOODING_US);
     }
 
+    /// Call it after a wasted frame. Returns true if the connection must end, because the frames that
+    /// the peer may still send would exceed the flood cap. The next one starts with probe credit.
+    pub fn try_discard_backlog(&mut self, now: Timestamp) -> bool {
+        let is_due =
+            self.flood_cap.get_charged_bytes() > FLOOD_BACKLOG_BYTES && now >= self.near_cap_until;
+        if is_due {
+            self.near_cap_until = now + FLOOD_WINDOW_US;
+            self.wasted.charge(now, self.wasted.get_balance(now));
+        }
+        is_due
+    }
+
     /// Counts an excess announcement. Returns true once per `BACKLOG_ANNOUNCEMENT_COUNT`.
     pub fn count_excess(&mut self, height: u64) -> bool {
         let count = if self.excess_run.0 == height { self.excess_run.1 + 1 } else { 1 };
@@ -127,6 +153,7 @@ impl Account {
 
     /// Refunds `len` bytes to the wasted budget, and to `earned_bytes` what does not fit in it.
     pub fn refund_wasted(&mut self, now: Timestamp, len: u64) {
+        self.flood_cap.refund_bytes(len);
         let refund_bytes = len.min(WASTED_BURST_BYTES - self.wasted.get_balance(now));
         self.wasted.refund(refund_bytes);
         self.earned_bytes = (self.earned_bytes + len - refund_bytes).min(EARNED_BYTES_MAX);
@@ -145,6 +172,7 @@ impl Account {
     pub fn charge_forecasts(&mut self, now: Timestamp, len: u64, is_withheld: bool) -> bool {
         let earned_len = len.min(self.earned_forecast_bytes);
         self.earned_forecast_bytes -= earned_len;
+        self.flood_cap.charge_bytes(now, len);
         let spare_len = self.control.get_balance(now).saturating_sub(CONTROL_RESERVED_BYTES);
         let control_len = (len - earned_len).min(spare_len);
         self.control.charge(now, control_len);
@@ -182,6 +210,7 @@ impl Account {
 
     pub fn record_useful_chunk(&mut self, now: Timestamp, len: u64) {
         self.counters.useful_bytes_received += len;
+        self.flood_cap.refund_bytes(len / 2);
         let earned_bytes = self.earned_bytes + len / 2;
         self.earned_bytes = earned_bytes.min(EARNED_BYTES_MAX);
         if self.is_wasted_budget_exhausted(now) {
@@ -196,13 +225,14 @@ impl Account {
     }
 
     pub fn has_padding_budget(&self, now: Timestamp) -> bool {
-        self.padding.get_debt_end() <= now
+        self.padding.get_debt_end().max(self.near_cap_until) <= now
     }
 
     pub fn record_sent_chunk(&mut self, len: u64) {
         self.counters.chunk_bytes_sent += len;
         self.padding.refund(len);
         self.pay_for_forecasts(len / FORECAST_REFUND_DIVISOR);
+        self.flood_cap.refund_bytes(len / PROVISIONAL_REFUND_DIVISOR);
         self.provisional_bytes =
             self.provisional_bytes.saturating_sub(len / PROVISIONAL_REFUND_DIVISOR);
     }
@@ -211,6 +241,7 @@ impl Account {
     pub fn charge_offense(&mut self, now: Timestamp, len: u64, is_invalid_chunk: bool) {
         self.counters.penalty_count += 1;
         self.counters.invalid_bytes_received += len;
+        self.flood_cap.charge_bytes(now, len);
         self.suspend_standing(now + OFFENDING_US);
         let cost = if is_invalid_chunk {
             self.charge_wasted(now, len);
@@ -241,6 +272,10 @@ impl Account {
         if self.is_in_good_standing(now) { bytes } else { 0 }
     }
 
+    pub fn get_earned_bytes(&self) -> u64 {
+        self.earned_bytes
+    }
+
     fn get_budget_credit_bytes(&self, now: Timestamp) -> u64 {
         (self.wasted.get_balance(now) + self.earned_bytes) * CREDIT_PERCENT / 100
     }
@@ -256,7 +291,7 @@ impl Account {
 
     /// Returns the time before which nothing may be read from this identity.
     pub fn get_debt_end(&self) -> Timestamp {
-        self.useless.get_debt_end().max(self.throttled_until)
+        self.useless.get_debt_end().max(self.throttled_until).max(self.flood_cap.get_debt_end())
     }
 
     pub fn get_ban_end(&self) -> Timestamp {
@@ -264,7 +299,9 @@ impl Account {
     }
 
     pub fn is_in_good_standing(&self, now: Timestamp) -> bool {
-        now >= self.in_good_standing_from
+        let is_capped =
+            matches!(self.flood_cap.get_debt_end(), end @ 1.. if now < end + FLOODING_US);
+        now >= self.in_good_standing_from && !is_capped
     }
 
     pub fn get_counters(&self) -> PeerCounters {

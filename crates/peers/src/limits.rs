@@ -60,10 +60,20 @@ pub const PADDING_BYTES_PER_S: u64 = 4 * KIB;
 pub const INVALID_BURST_BYTES: u64 = 16 * CHUNK_LEN as u64;
 pub const INVALID_BYTES_PER_S: u64 = 8 * KIB;
 
-// Promise P5: at most 16 MiB in the first minute, and then 64 KiB/s.
+/// Promise P5, over all budgets but that of padding: 16 MiB in the first minute, less one read and
+/// one unfinished frame, and then 64 KiB/s. Useful chunks refund half of their length, and sent ones
+/// 1/64. At zero, reads pause.
+pub const FLOOD_BURST_BYTES: u64 = 16 * MIB - 512 * KIB;
+/// A wasted chunk beyond this ends the connection without a penalty, once in `FLOOD_WINDOW_US`. That
+/// discards an honest peer's backlog of late chunks, which would otherwise pause reads for a minute.
+pub const FLOOD_BACKLOG_BYTES: u64 = FLOOD_BURST_BYTES - 512 * KIB;
+pub const FLOOD_WINDOW_US: u64 = 60 * SECOND_US;
+pub const FLOOD_BYTES_PER_S: u64 = 64 * KIB;
+
+// A peer that stays within its budgets does not reach that cap.
 const _: () = {
     let rate = CONTROL_BYTES_PER_S + USELESS_BYTES_PER_S + WASTED_BYTES_PER_S + PADDING_BYTES_PER_S;
-    assert!(rate <= 64 * KIB);
+    assert!(rate <= FLOOD_BYTES_PER_S);
     // One probe can cover two requests: one for a live witness, and one for another.
     assert!(2 * PROBE_BYTES_PER_S < WASTED_BYTES_PER_S);
     let burst = CONTROL_BURST_BYTES + USELESS_BURST_BYTES + WASTED_BURST_BYTES;

@@ -142,7 +142,7 @@ impl Coverage {
                     coverage.mismatching_chunk_count += u64::from(mismatching_count);
                 }
                 Event::EvidenceListed { .. } => coverage.evidence_count += 1,
-                Event::FloodRead { .. } | Event::FloodSent { .. } => {
+                Event::FloodRead { .. } | Event::FloodObserved { .. } | Event::FloodSent { .. } => {
                     coverage.flood_sample_count += 1;
                 }
                 _ => {}

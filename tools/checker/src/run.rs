@@ -297,9 +297,9 @@ fn validate_indexes(plan: &Plan, record: &Record) -> Result<(), CheckError> {
         }
         Event::TimelineSampled(ref sample) => validate_block(Some(sample.block)),
         Event::PeerPenalized { peer, .. } => validate_node(peer),
-        Event::FloodSent { target: peer, .. } | Event::FloodRead { peer, .. } => {
-            validate_node(Some(peer))
-        }
+        Event::FloodSent { target: peer, .. }
+        | Event::FloodRead { peer, .. }
+        | Event::FloodObserved { peer, .. } => validate_node(Some(peer)),
         Event::ProcessStarted
         | Event::CacheConfigured { .. }
         | Event::ProcessKilled

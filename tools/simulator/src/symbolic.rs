@@ -37,6 +37,11 @@ impl Chunk {
         Some(Self { tag: get_tag(&commitment.witness_root), index, len, path_len })
     }
 
+    /// Returns true for a corrupted or a junk chunk, which matches no commitment.
+    pub fn is_tampered(&self) -> bool {
+        self.tag & CORRUPTED_BIT != 0
+    }
+
     pub fn matches_commitment(&self, commitment: &Commitment) -> bool {
         self.tag == get_tag(&commitment.witness_root)
             && commitment.get_chunk_len(self.index) == Some(self.len as usize)

@@ -12,11 +12,29 @@ impl Peers {
         if class != FrameClass::Useful {
             self.charge_account(now, peer, |account| account.charge_frame(now, len, class));
         }
+        if class == FrameClass::Wasted
+            && self.get_account_mut(peer).is_some_and(|it| it.try_discard_backlog(now))
+        {
+            self.close_connection(peer, CloseReason::LateBacklog);
+        }
     }
 
     /// Charges bytes that became no frame, such as one that a close cut short, as useless.
     pub fn charge_discarded(&mut self, now: Timestamp, identity: &PublicKey, len: u64) {
         self.charge_identity(now, identity, len, FrameClass::Useless);
+    }
+
+    /// Charges frames that were read, but not handled because their connection had ended. An honest
+    /// peer's whole read-ahead can be among them, so what its useful chunks have earned pays first.
+    pub fn charge_dropped_read(&mut self, now: Timestamp, identity: &PublicKey, len: u64) {
+        let earned_len = self.accounts.find_account(identity).map_or(0, Account::get_earned_bytes);
+        let parts = [
+            (len.min(earned_len), FrameClass::Wasted),
+            (len.saturating_sub(earned_len), FrameClass::Useless),
+        ];
+        for (len, class) in parts.into_iter().filter(|(len, _)| *len > 0) {
+            self.charge_identity(now, identity, len, class);
+        }
     }
 
     /// Like [`Self::charge_frame`], for bytes whose connection may have ended.

@@ -20,8 +20,14 @@ fn waste_credit(host: &mut Host, peer: PeerKey) -> u64 {
 fn late_chunks_within_credit_never_pause_a_peer() {
     let (mut host, peer) = start_connected();
     assert!(waste_credit(&mut host, peer) >= 8 * MIB - CHUNK_LEN);
-    host.peers.charge_frame(host.now, peer, 60 * MIB, FrameClass::Wasted);
+    host.peers.charge_frame(host.now, peer, 6 * MIB, FrameClass::Wasted);
     assert_eq!(host.take_outputs(), []);
+    // The flood cap leaves no room for the rest of the backlog.
+    let connection = host.peers.get_connection(peer);
+    host.peers.charge_frame(host.now, peer, MIB + 256 * KIB, FrameClass::Wasted);
+    assert_eq!(host.take_closes(), [(connection, CloseReason::LateBacklog)]);
+    let peer = host.accept_node(1).unwrap();
+    assert_eq!((host.take_pause_end(), host.peers.sum_counters().penalty_count), (None, 0));
     assert!(host.peers.is_in_good_standing(host.now, peer));
     assert_eq!(host.peers.get_credit_bytes(host.now, peer), 0);
 
@@ -81,6 +87,19 @@ fn excess_uses_spare_credit_before_it_pauses_a_peer() {
 }
 
 #[test]
+fn dropped_reads_pause_only_beyond_what_useful_chunks_have_earned() {
+    let (mut host, peer) = start_connected();
+    host.peers.record_useful_chunk(host.now, peer, 6 * MIB);
+    host.peers.charge_dropped_read(host.now, &get_identity(1), 3 * MIB);
+    assert_eq!(
+        (host.take_pause_end(), host.peers.sum_counters().useless_bytes_received),
+        (None, 0)
+    );
+    host.peers.charge_dropped_read(host.now, &get_identity(1), 2 * MIB);
+    assert!(host.take_pause_end().is_some());
+}
+
+#[test]
 fn honest_control_traffic_is_free() {
     let (mut host, peer) = start_connected();
     for _ in 0..3600 {
@@ -109,6 +128,9 @@ fn flooder_that_uses_every_budget_and_reconnects_stays_within_p5() {
         }
         while host.now >= paused_until {
             *byte_count += waste_credit(&mut host, peer) + KIB;
+            if host.peers.find_identity(&get_identity(1)).is_none() {
+                peer = host.accept_node(1).unwrap();
+            }
             host.peers.charge_frame(host.now, peer, KIB, FrameClass::Control);
             paused_until = host.take_pause_end().unwrap_or(0);
         }
@@ -124,6 +146,49 @@ fn flooder_that_uses_every_budget_and_reconnects_stays_within_p5() {
 
     host.run_for(10 * SECOND_US);
     assert!(host.peers.is_in_good_standing(host.now, peer));
+}
+
+#[test]
+fn late_chunks_and_all_budgets_together_stay_within_p5_in_every_period() {
+    // The flood starts at different phases of the cap's entries, and after different idle times.
+    for (start_s, late_mib) in [(0, 24), (3, 24), (500, 24), (1, 14)] {
+        let (mut host, _) = start_connected();
+        host.run_for(start_s * SECOND_US);
+        let (mut paused_until, mut late_len, mut totals) = (0, 0, vec![0]);
+        for _ in 0..300 {
+            let mut byte_count = 0;
+            while host.now >= paused_until {
+                let peer = host.peers.find_identity(&get_identity(1));
+                let peer = peer.unwrap_or_else(|| host.accept_node(1).unwrap());
+                byte_count += 64 * KIB;
+                if late_len < late_mib * MIB {
+                    late_len += 64 * KIB;
+                    host.peers.charge_frame(host.now, peer, 64 * KIB, FrameClass::Wasted);
+                } else if host.peers.get_credit_bytes(host.now, peer) >= 64 * KIB {
+                    host.peers.charge_frame(host.now, peer, 64 * KIB, FrameClass::Wasted);
+                } else {
+                    host.peers.charge_frame(host.now, peer, 64 * KIB, FrameClass::Control);
+                }
+                paused_until = host.take_pause_end().unwrap_or(0);
+            }
+            totals.push(totals.last().unwrap() + byte_count);
+            host.run_for(SECOND_US);
+        }
+        for (start, end) in (0..300).flat_map(|start| (start..=300).map(move |end| (start, end))) {
+            let cap_bytes = 16 * MIB + (end - start).max(60) as u64 * 64 * KIB - 60 * 64 * KIB;
+            assert!(totals[end] - totals[start] <= cap_bytes, "from {start} s to {end} s");
+        }
+        assert!(totals[300] > 20 * MIB, "reads did not resume: {} bytes", totals[300]);
+    }
+}
+
+#[test]
+fn useful_chunks_pay_for_half_their_length_before_and_after_them() {
+    let (mut host, peer) = start_connected();
+    host.peers.charge_frame(host.now, peer, 12 * MIB, FrameClass::Wasted);
+    host.peers.record_useful_chunk(host.now, peer, 60 * MIB);
+    host.peers.charge_frame(host.now, peer, 30 * MIB, FrameClass::Wasted);
+    assert_eq!(host.take_outputs(), []);
 }
 
 /// Sends useless frames until reads pause, and returns their total length.

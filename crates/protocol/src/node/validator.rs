@@ -1,6 +1,6 @@
 //! The calls of the validator API, each passed to the component that owns it.
 
-use witness_commitment::{CommitmentId, Hash, VerifiedAnnouncement};
+use witness_commitment::{CommitmentId, Hash, PublicKey, VerifiedAnnouncement};
 use witness_commitment_store::BodyState;
 use witness_peers::PeerSummary;
 
@@ -214,6 +214,17 @@ impl<S: ChunkScheme> Node<S> {
     pub fn get_read_ahead_bytes(&self, now: Timestamp, connection: ConnectionId) -> u64 {
         let peer = self.peers.find_connection(connection);
         peer.map_or(0, |peer| self.peers.get_read_ahead_bytes(now, peer))
+    }
+
+    pub fn is_connection_open(&self, connection: ConnectionId) -> bool {
+        self.peers.find_connection(connection).is_some()
+    }
+
+    /// Charges `len` bytes that the driver had read from a connection of `identity` when it ended, and
+    /// that this node has not handled.
+    pub fn charge_dropped_read(&mut self, now: Timestamp, identity: PublicKey, len: usize) {
+        self.peers.charge_dropped_read(now, &identity, len as u64);
+        self.route_outputs(now);
     }
 
     pub fn get_status(&self) -> NodeStatus {

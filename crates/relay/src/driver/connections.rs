@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use tracing::debug;
 use witness_commitment::{PublicKey, RawChunk};
-use witness_protocol::wire::ProbedConnection;
+use witness_protocol::wire::{ProbedConnection, get_frame_len};
 use witness_protocol::{Blake3Chunks, CloseReason, ConnectionId, Event, Message, Timestamp};
 use witness_transport::{Connection, FinishedWrite, Source, warn_about_peer};
 
@@ -117,7 +117,8 @@ impl Driver {
         let len_max = peer.inbox.get_read_limit(is_offloaded)?;
         let job = peer.connection.start_read(len_max)?;
         let (read_index, should_hash) = (peer.inbox.open_read(len_max), peer.inbox.should_hash());
-        self.run_job(Job::Read { id, job, read_index, should_hash }, is_offloaded);
+        let identity = peer.identity;
+        self.run_job(Job::Read { id, identity, job, read_index, should_hash }, is_offloaded);
         Some(())
     }
 
@@ -216,8 +217,10 @@ impl Driver {
                     peer.connection.reduce_receive_buffer();
                 }
             }
-            Completion::Received { id, read_index, batch } => {
-                let Some(peer) = self.peers.get_mut(&id) else { return };
+            Completion::Received { id, identity, read_index, batch } => {
+                let Some(peer) = self.peers.get_mut(&id) else {
+                    return self.report_dropped_bytes(identity, batch.read_len);
+                };
                 peer.inbox.finish_read(read_index, batch);
                 while let Some(batch) = self.peers.get_mut(&id).and_then(|it| it.inbox.pop_batch())
                 {
@@ -235,14 +238,23 @@ impl Driver {
         }
         let discarded = (batch.discarded_len > 0)
             .then_some(Event::BytesDiscarded { identity: peer.identity, len: batch.discarded_len });
+        let mut dropped_len = 0;
         for event in batch.events.into_iter().chain(discarded) {
-            engine.call_engine(|engine, now| engine.handle_event(now, event));
+            engine.call_engine(|engine, now| {
+                // The core ignores the frames of a connection that it has closed.
+                if !engine.get_node().is_connection_open(id) {
+                    dropped_len += get_event_frame_len(&event);
+                }
+                engine.handle_event(now, event)
+            });
         }
         let (read_ahead_bytes, queued_count) = engine.call_engine(|engine, now| {
             let node = engine.get_node();
             (node.get_read_ahead_bytes(now, id), node.count_queued_actions())
         });
         peer.inbox.set_read_ahead(read_ahead_bytes as usize);
+        let identity = peer.identity;
+        self.report_dropped_bytes(identity, dropped_len);
         if let Some(error) = batch.error {
             self.drop_connection(id, &error);
         }
@@ -261,15 +273,15 @@ impl Driver {
             && let Err(error) = peer.connection.finish_write(finished)
         {
             // The error follows the open reads, so that the core charges their bytes.
-            let read_index = peer.inbox.open_read(0);
+            let (identity, read_index) = (peer.identity, peer.inbox.open_read(0));
             let batch = Batch { error: Some(error), ..Batch::default() };
-            self.handle_completion(Completion::Received { id, read_index, batch });
+            self.handle_completion(Completion::Received { id, identity, read_index, batch });
         }
     }
 
     pub(super) fn close_connection(&mut self, id: ConnectionId, reason: CloseReason) {
         let Some(peer) = self.peers.remove(&id) else { return };
-        self.report_unframed_bytes(&peer);
+        self.report_uncharged_bytes(&peer);
         let Peer { identity, connection, .. } = peer;
         if reason == CloseReason::Duplicate
             && let Some(original) = self.peers.values_mut().find(|it| it.identity == identity)
@@ -314,14 +326,30 @@ impl Driver {
                 self.relay.connector.get_dial_results().record_refusal(&peer.identity);
             }
             self.handle_event(Event::Disconnected { connection: id });
-            self.report_unframed_bytes(&peer);
+            self.report_uncharged_bytes(&peer);
         }
     }
 
-    fn report_unframed_bytes(&mut self, peer: &Peer) {
+    fn report_dropped_bytes(&mut self, identity: PublicKey, len: usize) {
+        if len > 0 {
+            self.relay.engine.update_node(|node, now| node.charge_dropped_read(now, identity, len));
+        }
+    }
+
+    /// Call it for a connection that ends.
+    fn report_uncharged_bytes(&mut self, peer: &Peer) {
+        self.report_dropped_bytes(peer.identity, peer.inbox.count_waiting_bytes());
         if let len @ 1.. = peer.connection.get_unframed_len() {
             self.handle_event(Event::BytesDiscarded { identity: peer.identity, len });
         }
+    }
+}
+
+fn get_event_frame_len(event: &Event<Blake3Chunks>) -> usize {
+    match event {
+        Event::Message { message, .. } => get_frame_len::<Blake3Chunks>(message),
+        Event::MalformedFrame { len, .. } => *len,
+        _ => 0,
     }
 }
 

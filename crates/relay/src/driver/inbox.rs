@@ -63,6 +63,11 @@ impl Inbox {
         self.open_reads[(read_index - self.first_index) as usize].1 = Some(batch);
     }
 
+    /// Returns the bytes of the finished reads that wait for an earlier one.
+    pub(super) fn count_waiting_bytes(&self) -> usize {
+        self.open_reads.iter().flat_map(|(_, batch)| batch).map(|batch| batch.read_len).sum()
+    }
+
     /// Returns the result of the oldest open read, if that has finished.
     pub(super) fn pop_batch(&mut self) -> Option<Batch> {
         let batch = self.open_reads.front_mut()?.1.take()?;
@@ -84,7 +89,10 @@ mod tests {
     }
 
     fn finish_read(inbox: &mut Inbox, index: u64) -> Vec<usize> {
-        inbox.finish_read(index, Batch { discarded_len: index as usize, ..Batch::default() });
+        inbox.finish_read(
+            index,
+            Batch { read_len: 100, discarded_len: index as usize, ..Batch::default() },
+        );
         std::iter::from_fn(|| inbox.pop_batch()).map(|batch| batch.discarded_len).collect()
     }
 
@@ -97,6 +105,7 @@ mod tests {
         assert_eq!(finish_read(&mut inbox, 0), [0, 1]);
         assert_eq!(open_all_reads(&mut inbox).len(), 2);
         assert!(finish_read(&mut inbox, 4).is_empty());
+        assert_eq!(inbox.count_waiting_bytes(), 100);
         assert_eq!(finish_read(&mut inbox, 2), [2]);
         assert_eq!(finish_read(&mut inbox, 3), [3, 4]);
     }

@@ -126,3 +126,24 @@ async fn charges_the_bytes_after_the_last_known_field() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn charges_the_frames_behind_one_that_ends_the_connection() {
+    const TRAILING_LEN: usize = 8 << 10;
+    let mut network = Network::create(1);
+    let peer = TestPeer::create_admitted(&mut network[0]);
+    network[0].start().await;
+    let mut connection = peer.dial_node(&network[0]).await;
+    // Truncated `Withdraw` frames lead to a ban. One TLS record carries them and the trailing frame.
+    let mut frames = BytesMut::from(&[0, 0, 0, 1, 10].repeat(20)[..]);
+    let payload = encode_message(&Message::Padding { len: TRAILING_LEN as u32 }, &mut frames);
+    frames.extend(payload);
+    connection.0.stream.write_all(&frames).await.unwrap();
+    connection.0.stream.flush().await.unwrap();
+    network[0].wait_for_log("exceeded its budget of invalid bytes").await;
+    wait_until("the trailing frame counts as useless", async || {
+        let counters = network[0].client.get_status().await.unwrap().counters;
+        counters.useless_bytes_received >= TRAILING_LEN as u64
+    })
+    .await;
+}

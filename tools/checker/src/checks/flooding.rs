@@ -85,17 +85,23 @@ pub(crate) fn check_flooding(run: &Run, violations: &mut Violations) {
         .for_each(|detail| violations.add_violation(Rule::FloodCapExceeded, detail));
 }
 
-/// Checks the readers' own counts. `details` keeps one violation per reader and sender.
+/// Checks the readers' own counts, and apart from them the observed ones. `details` keeps one violation
+/// per reader and sender.
 fn check_bytes_read(run: &Run, details: &mut BTreeMap<(NodeIndex, NodeIndex), String>) {
-    let mut series_by_node: Vec<BTreeMap<NodeIndex, Series>> =
+    let mut series_by_node: Vec<BTreeMap<(NodeIndex, bool), Series>> =
         run.nodes.iter().map(|_| BTreeMap::new()).collect();
     for &Record { time_us, node, ref event } in run.records {
         if *event == Event::ProcessStarted {
             series_by_node[node].clear();
         }
-        let Event::FloodRead { peer, byte_count } = *event else { continue };
+        let (Event::FloodRead { peer, byte_count } | Event::FloodObserved { peer, byte_count }) =
+            *event
+        else {
+            continue;
+        };
+        let key = (peer, matches!(event, Event::FloodObserved { .. }));
         let (sample, start) =
-            series_by_node[node].entry(peer).or_default().add_report(time_us, byte_count);
+            series_by_node[node].entry(key).or_default().add_report(time_us, byte_count);
         if sample.byte_count > start.compute_limit(time_us)
             && !run.nodes[node].is_adversary_at(time_us)
         {

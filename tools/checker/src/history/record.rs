@@ -125,6 +125,9 @@ pub enum Event {
     /// This node's process has read `byte_count` invalid or useless bytes from `peer` so far,
     /// reconnects included. Sampled every few seconds for each peer whose count has changed.
     FloodRead { peer: NodeIndex, byte_count: u64 },
+    /// Like `FloodRead`, but counted from the frames that the process took from its sockets, without
+    /// the relay's counters.
+    FloodObserved { peer: NodeIndex, byte_count: u64 },
 }
 
 /// The API client that made a read.

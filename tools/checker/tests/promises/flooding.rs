@@ -23,6 +23,17 @@ fn first_minute_allows_16_mib() {
 }
 
 #[test]
+fn observed_bytes_count_whatever_the_relay_reports() {
+    for (byte_count, expected) in [(16 * MIB, &[][..]), (16 * MIB + 1, &[Rule::FloodCapExceeded])] {
+        let mut fixture = build_flood("", &[(0, 1), (30, MIB), (59, 2 * MIB)]);
+        for (time_ms, byte_count) in [(1000, 12 * MIB), (40_000, byte_count)] {
+            fixture.add_record(time_ms, 5, Event::FloodObserved { peer: 3, byte_count });
+        }
+        fixture.assert_rules(expected);
+    }
+}
+
+#[test]
 fn later_rate_is_64_kib_per_second() {
     let build =
         |extra| build_flood("", &[(0, 1), (60, 16 * MIB), (160, 16 * MIB + 6400 * KIB + extra)]);

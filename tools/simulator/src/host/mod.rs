@@ -3,6 +3,7 @@
 mod audit;
 mod disk;
 mod faults;
+mod flood_meter;
 mod interner;
 mod memory;
 mod prober;

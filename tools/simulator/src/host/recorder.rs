@@ -9,9 +9,10 @@ use std::sync::Arc;
 
 use witness_checker::{Content, Event, Record};
 use witness_commitment::{Commitment, CommitmentId};
-use witness_protocol::{ChunkScheme, Counters, Evidence, StoredState, Timeline};
+use witness_protocol::{ChunkScheme, Counters, Evidence, Message, StoredState, Timeline};
 use witness_scenario::ProducerFault::Equivocate;
 
+use super::flood_meter::FloodMeter;
 use super::relay::Relay;
 use super::{Context, Host};
 use crate::setup::Setup;
@@ -51,6 +52,7 @@ pub struct Recorder {
     peer_samples: BTreeMap<usize, (u64, u64)>,
     /// The sum of the counters that a peer sample depends on, at the last sample.
     sampled_total: u64,
+    pub(super) flood_meter: FloodMeter,
 }
 
 impl Recorder {
@@ -65,6 +67,7 @@ impl Recorder {
             served: BTreeMap::new(),
             peer_samples: BTreeMap::new(),
             sampled_total: 0,
+            flood_meter: FloodMeter::default(),
         }
     }
 
@@ -92,7 +95,7 @@ impl Recorder {
 
     pub(super) fn record_start(&mut self, now: Nanos, stored: &StoredState) {
         self.record_event(now, Event::ProcessStarted);
-        (self.served, self.peer_samples, self.sampled_total) = Default::default();
+        (self.served, self.peer_samples, self.sampled_total, self.flood_meter) = Default::default();
         stored.store.commitments.values().for_each(|it| self.add_commitment(it.commitment));
     }
 
@@ -107,6 +110,21 @@ impl Recorder {
         match &served.commitment {
             Some(commitment) if chunk.matches_commitment(commitment) => served.matching_count += 1,
             _ => served.mismatching_count += 1,
+        }
+    }
+
+    pub(super) fn record_read_frame(&mut self, now: Nanos, peer: usize, message: &Message<Chunk>) {
+        // A chunk can arrive before its commitment is on disk.
+        let is_valid = |id: &CommitmentId, chunk: &Chunk| match self
+            .served
+            .get(id)
+            .and_then(|it| it.commitment.as_ref())
+        {
+            Some(commitment) => chunk.matches_commitment(commitment),
+            None => !chunk.is_tampered(),
+        };
+        if let Some(byte_count) = self.flood_meter.count_read_frame(peer, message, is_valid) {
+            self.record_event(now, Event::FloodObserved { peer, byte_count });
         }
     }
 

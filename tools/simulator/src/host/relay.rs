@@ -264,6 +264,9 @@ impl Host {
         let event = match notification {
             Notification::Message(socket, message) => {
                 self.load.received_frame_count += 1;
+                if let Some(peer) = self.stack.find_peer(socket) {
+                    self.recorder.record_read_frame(now, peer, &message);
+                }
                 if let Message::Chunk { progress: Progress { id, .. }, chunk, .. } = &*message {
                     self.recorder.record_upload(now, id, chunk, || self.stack.find_peer(socket));
                 }
@@ -388,6 +391,9 @@ impl Host {
                 != context.paths.attachments[context.node].region
         {
             self.load.exported_bytes += u64::from(len);
+        }
+        if let Some(peer) = self.stack.find_peer(SocketId(connection.0)) {
+            self.recorder.flood_meter.count_sent_frame(peer, &message);
         }
         let message = if self.is_adversary {
             self.interner.intern_message(message)
