@@ -3,15 +3,18 @@
 Usage: python_client_cases.py CASE API_ADDRESS TOKEN PRODUCER
 """
 
+import _thread
 import faulthandler
 import gc
 import multiprocessing
 import random
 import signal
 import sys
+import threading
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+from unittest.mock import patch
 
 from relay import TIMEOUT_S, build_header
 from witness_relay import Client, RelayError, Session, call, worker
@@ -150,6 +153,24 @@ def release_buffers() -> None:
             session.wait_for_witness(height + 10, f"{height:064x}", memoryview(buffer), 0.2)
         assert sys.getrefcount(buffer) == reference_count
         buffer.append(0)
+
+
+def call_without_new_threads() -> None:
+    """As at the task limit, and during the shutdown of Python 3.12.2."""
+    has_polled = threading.Event()
+
+    def refuse_thread(*_: object) -> None:
+        has_polled.set()
+        raise RuntimeError("can't start new thread")
+
+    thread_count = threading.active_count()
+    with patch.object(_thread, "start_new_thread", refuse_thread):
+        while not has_polled.wait(0.05):
+            client.close()
+        client.close()
+        session.synchronize()
+        run_block(session, 0, bytearray())
+    assert threading.active_count() == thread_count
 
 
 faulthandler.dump_traceback_later(3 * TIMEOUT_S, exit=True)

@@ -5,8 +5,9 @@ import random
 import shutil
 import signal
 import threading
+import time
 from collections.abc import Callable, Iterator
-from concurrent.futures import wait
+from concurrent.futures import Future, wait
 from typing import Any
 
 import pytest
@@ -615,6 +616,64 @@ def test_update_is_pending_after_a_507(
     assert relay.get_json("/v1/roster") == roster
 
 
+@pytest.mark.parametrize("call", ["post_verdict", "put_finalized", "put_roster"])
+def test_replaced_update_is_not_confirmed_after_a_507(
+    network: Network, connect: Connect, start_proxy: Callable[[Relay], Proxy], call: str
+) -> None:
+    [relay] = start_network(network, 1)
+    proxy = start_proxy(relay)
+    session, header = connect(relay, proxy.address), build_header(1, relay.producer)
+    publish_witness(relay, 1)
+    verdict = header | {"witness_root": read_witness(session, header)["witness_root"]}
+    roster = relay.get_json("/v1/roster") | {"version": 2}
+    path = {"post_verdict": "/verdict", "put_finalized": "/finalized", "put_roster": "/roster"}[
+        call
+    ]
+    has_request = threading.Event()
+
+    def fail_writes_slowly(request: str, forward: Forward) -> Response:
+        """The next call replaces the update while its request is in progress."""
+        if path not in request:
+            return forward()
+        has_request.set()
+        time.sleep(0.05)
+        return replace_response(relay.call("GET", "/v1/status"), 507, "storage_failed")
+
+    def start_update(height: int) -> Future[Json]:
+        if call == "post_verdict":
+            return session.start_call(call, 2, **verdict, result="invalid")
+        return session.start_call(call, 2, height=height, roster=roster)
+
+    proxy.route_request = fail_writes_slowly
+    calls = [start_update(1)]
+    assert has_request.wait(TIMEOUT_S)
+    # More than the 16 finalities that Rust retains.
+    calls += [start_update(height) for height in range(2, 21)]
+    for height in range(21, 31):
+        calls += [session.start_call("synchronize", 2), start_update(height)]
+        time.sleep(0.03)
+    assert [it.result(TIMEOUT_S).get("retryable") for it in calls] == [True] * len(calls)
+    proxy.route_request = lambda _, forward: forward()
+    calls = [start_update(height) for height in range(31, 61)]
+    assert all(it.result(TIMEOUT_S).get("retryable", True) for it in calls)
+    session.call("synchronize")
+    if call == "put_finalized":
+        assert relay.get_json("/v1/chain")["finalized_height"] == 60
+
+
+def test_lower_finalities_from_an_outage_displace_no_higher_one(
+    network: Network, connect: Connect
+) -> None:
+    [relay] = start_network(network, 1)
+    session = connect(relay)
+    relay.kill()
+    for height in (100, *range(1, 20)):
+        assert get_error(session.try_call("put_finalized", 0.01, height=height)) == (None, True)
+    relay.start()
+    session.call("synchronize")
+    assert relay.get_json("/v1/chain")["finalized_height"] == 100
+
+
 def test_finality_keeps_the_pending_correction_of_a_verdict(
     network: Network, connect: Connect, start_proxy: Callable[[Relay], Proxy]
 ) -> None:
@@ -747,6 +806,24 @@ def test_synchronize_reports_a_rejected_roster_once(network: Network, connect: C
     session.call("synchronize")
 
 
+def test_synchronize_reports_each_rejected_update(network: Network, connect: Connect) -> None:
+    [relay] = start_network(network, 1)
+    session, roster = connect(relay), relay.get_json("/v1/roster")
+    relay.kill()
+    for fields in ({"deadline_ms": 777}, {"version": 2, "deadline_ms": 0}):
+        result = session.try_call("put_roster", 0.05, roster=roster | fields)
+        assert get_error(result) == (None, True)
+    relay.start()
+    results: list[bool | None] = []
+
+    def is_synchronized() -> bool:
+        results.append(session.try_call("synchronize").get("retryable"))
+        return results[-1] is None
+
+    wait_until(is_synchronized, "the session has reported its errors")
+    assert results.count(False) == 2
+
+
 def test_synchronize_fails_with_a_revoked_token(network: Network, connect: Connect) -> None:
     [relay] = start_network(network, 1)
     session = connect(relay)
@@ -866,7 +943,10 @@ def test_range_follows_the_epoch_through_an_outage(
         assert result["witness"] == witness
 
 
-def test_resumed_range_keeps_the_header_of_a_failover(network: Network, connect: Connect) -> None:
+@pytest.mark.parametrize("is_final", [False, True])
+def test_resumed_range_keeps_the_header_of_a_failover(
+    network: Network, connect: Connect, is_final: bool
+) -> None:
     producer, successor, relay = start_network(network, 3)
     session, witness = connect(relay), publish_witness(producer, 1)
     headers = [build_header(height, producer.producer) for height in (1, 2)]
@@ -874,6 +954,8 @@ def test_resumed_range_keeps_the_header_of_a_failover(network: Network, connect:
     wait_until(lambda: count_responses(relay, "/v1/sync", 200), "the range has begun")
     view = start_failover(network, successor, 2)
     session.call("put_chain", view=view, headers=[build_header(2, successor.producer)])
+    if is_final:
+        session.call("put_finalized", height=2)
     relay.kill()
     relay.start()
     wait_until(lambda: count_responses(relay, "/v1/chain", 200), "the relay has the view")

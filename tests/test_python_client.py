@@ -4,14 +4,17 @@ import importlib
 import io
 import math
 import sys
+import time
 from pathlib import Path
 from types import ModuleType
 
 import pytest
+from driver import Proxy, encode_response
 from relay import (
     REPOSITORY,
     TIMEOUT_S,
     Network,
+    Response,
     build_header,
     build_schedule,
     format_block,
@@ -38,25 +41,31 @@ def test_memory_of_a_witness_is_reused_after_a_shorter_one(client: ModuleType) -
     assert client.read_witness(io.BytesIO(b"fifth"), 5, second).obj is first.obj
 
 
-@pytest.mark.parametrize("timeout_s", [math.inf, 1e300, -1])
+@pytest.mark.parametrize("timeout_s", [math.inf, 1e300, 0, -1])
 def test_any_timeout_reads_a_witness_that_the_relay_has(
-    client: ModuleType, network: Network, timeout_s: float, monkeypatch: pytest.MonkeyPatch
+    client: ModuleType, network: Network, timeout_s: float
 ) -> None:
     (relay,) = network.add_relays(1)
     network.start()
     relay.call("PUT", f"/v1/witnesses/{format_block(1)}", b"first")
     header = build_header(1, relay.producer)
     turns = [turn | {"version": 1} for turn in build_schedule(relay.producer)["turns"]]
-    connection = client.Client(relay.api_address, relay.token)
+    proxy = Proxy(relay)
+
+    def delay_witnesses(request: str, response: Response) -> bytes:
+        time.sleep(1 if "/v1/witnesses" in request or "/v1/sync" in request else 0)
+        return encode_response(response)
+
+    proxy.alter_response = delay_witnesses
+    connection = client.Client(proxy.address, relay.token)
     session_type = importlib.import_module("witness_relay").Session
     with session_type(connection, {"epoch": 0, "turns": turns}, [header]) as session:
         session.synchronize()
-        # A call ends 0.5 s after its timeout, which a slow machine needs more than.
-        monkeypatch.setattr("witness_relay.call.TIMEOUT_MARGIN_S", TIMEOUT_S)
         witnesses = session.sync_witnesses(1, 1, [header], timeout_s)
         assert [bytes(witness.data) for witness in witnesses] == [b"first"]
         assert session.wait_for_witness(1, header["block_hash"], None, timeout_s).data == b"first"
         assert connection.read_witness(1, header["block_hash"], timeout_s).data == b"first"
+    proxy.shutdown()
 
 
 def test_final_roots_displace_no_unfinalized_one(client: ModuleType) -> None:
@@ -85,6 +94,7 @@ def test_invalid_address_is_refused(client: ModuleType, address: str) -> None:
         "collect_abandoned_ranges",
         "call_in_a_worker",
         "release_buffers",
+        "call_without_new_threads",
     ],
 )
 def test_in_a_process_of_its_own(network: Network, case: str) -> None:

@@ -149,6 +149,7 @@ func (s *Session) sendResults(ctx context.Context, to target) error {
 	path := fmt.Sprintf("/v1/finalized?epoch=%d", to.epoch)
 	err := s.sendEntry(ctx, s.results, to, &finality.delivery, http.MethodPut, path, finality)
 	if err == nil && finality.refusal == nil {
+		s.storedFinality = *finality
 		s.pruneFinalized(finality)
 	}
 	return err

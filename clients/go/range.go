@@ -36,6 +36,15 @@ func (s *Session) SyncWitnesses(ctx context.Context, firstHeight, lastHeight uin
 			return
 		}
 		reader := rangeReader{session: s, height: firstHeight, lastHeight: lastHeight, headers: headers, sequence: sequence, yield: yield}
+		heights := &openRange{firstHeight, lastHeight, sequence}
+		s.mu.Lock()
+		s.openRanges[heights] = true
+		s.mu.Unlock()
+		defer func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			delete(s.openRanges, heights)
+		}()
 		var unavailableErr error
 		err := s.runCall(ctx, inputsApplied, func() error { return s.checkEpoch(epoch) }, func(ctx context.Context, to target) (err error) {
 			for err == nil && !reader.isDone {

@@ -1,12 +1,12 @@
 package witnessrelay
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 )
@@ -92,7 +92,7 @@ func (s *Session) PutRoster(ctx context.Context, roster json.RawMessage) error {
 		func(context.Context, target) error {
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			return s.takeAnswer(&entry.delivery, slices.Contains(s.rosters, entry))
+			return s.takeAnswer(&entry.delivery)
 		})
 }
 
@@ -161,7 +161,7 @@ func (s *Session) PostVerdict(ctx context.Context, witness Witness, verdict Verd
 	var entry *verdictEntry
 	return s.runCall(ctx, inputsApplied,
 		func() error { entry = s.addVerdict(witness, verdict); return nil },
-		s.deliverResults(func() error { return s.takeAnswer(&entry.delivery, s.verdicts[entry.getKey()] == entry) }))
+		s.deliverResults(func() error { return s.takeAnswer(&entry.delivery) }))
 }
 
 // PutFinalized declares that the validator needs no witness up to height. The relay gets it after
@@ -169,14 +169,17 @@ func (s *Session) PostVerdict(ctx context.Context, witness Witness, verdict Verd
 func (s *Session) PutFinalized(ctx context.Context, height uint64) error {
 	return s.runCall(ctx, inputsApplied,
 		func() error { return s.addFinality(height) },
-		s.deliverResults(func() error { return s.finality.refusal }))
+		s.deliverResults(func() error { return s.checkFinalityStored(height) }))
 }
 
 // Synchronize returns when the running relay process has stored every update. Call it before Close if
-// the context of an update has ended. It fails once if the relay has rejected such a roster or
-// invalid verdict.
+// the context of an update has ended. It fails once for each such roster or invalid verdict that
+// the relay has rejected.
 func (s *Session) Synchronize(ctx context.Context) error {
-	return s.runCall(ctx, inputsConfirmed, nil, s.deliverResults(s.takeError))
+	var height uint64
+	return s.runCall(ctx, inputsConfirmed,
+		func() error { height = s.finality.Height; return nil },
+		s.deliverResults(func() error { return cmp.Or(s.takeError(), s.checkFinalityStored(height)) }))
 }
 
 // pollRelay gives the state to a new process while the validator makes no call: a relay that has

@@ -36,6 +36,15 @@ type delivery struct {
 	refusal        error  // The latest answer, if that was an error.
 	// The current process has lacked a verdict's commitment for too long, so no call waits for it.
 	isOverdue bool
+	// replacement is the later entry whose answer the calls of this one return.
+	replacement *delivery
+}
+
+// replace makes the calls that wait for old depend on d, Synchronize included.
+func (d *delivery) replace(old *delivery, generation uint64) {
+	if old.isDue(generation) || old.isUnwritten() {
+		old.replacement, d.refusal = d, errTargetChanged
+	}
 }
 
 func (d *delivery) isRejected() bool { return d.refusal != nil && !IsRetryable(d.refusal) }
@@ -104,6 +113,9 @@ type record[T any] struct {
 	sequence uint64
 }
 
+// openRange is a range that is being read, with the sequence of its call.
+type openRange struct{ firstHeight, lastHeight, sequence uint64 }
+
 // state is what the validator has said and read, and which part of it the relay lacks.
 type state struct {
 	current      target
@@ -116,6 +128,8 @@ type state struct {
 	dueHeaders   map[Block]*headerEntry // Those of headers that the current target lacks.
 	verdicts     map[verdictKey]*verdictEntry
 	finality     *finalityEntry
+	// storedFinality is the latest one that a relay has confirmed.
+	storedFinality finalityEntry
 	// Neither finality nor a rollback removes a root.
 	roots map[rootKey]record[Hash]
 	// publishCounts has the attempts that the relay has not refused without a signature.
@@ -123,6 +137,7 @@ type state struct {
 	// unreported has the rosters and invalid verdicts that the relay has not taken, until a call has
 	// returned that.
 	unreported map[*delivery]bool
+	openRanges map[*openRange]bool
 }
 
 func newState() state {
@@ -136,6 +151,7 @@ func newState() state {
 		roots:         map[rootKey]record[Hash]{},
 		publishCounts: map[Block]record[int]{},
 		unreported:    map[*delivery]bool{},
+		openRanges:    map[*openRange]bool{},
 	}
 }
 
@@ -239,9 +255,10 @@ func (s *state) addRoster(content json.RawMessage) (*rosterEntry, error) {
 	}
 	var rosters []*rosterEntry
 	for index, old := range s.rosters {
-		isExcess := index <= len(s.rosters)-rosterCountMax && old.sentGeneration > 0
+		isExcess := index <= len(s.rosters)-rosterCountMax && old.sentGeneration > 0 && !old.isUnwritten()
 		if (old.Version == entry.Version && old.sentGeneration == 0) || slices.Equal(old.content, content) {
 			delete(s.unreported, &old.delivery)
+			entry.replace(&old.delivery, s.current.generation)
 		} else if !old.isRejected() && !isExcess {
 			rosters = append(rosters, old)
 		}
@@ -255,10 +272,11 @@ func (s *state) addVerdict(witness Witness, verdict Verdict) *verdictEntry {
 	entry := &verdictEntry{delivery: s.newDelivery(), block: witness.Block, Result: verdict, WitnessRoot: witness.Root}
 	if old := s.verdicts[entry.getKey()]; old != nil {
 		delete(s.unreported, &old.delivery)
+		entry.replace(&old.delivery, s.current.generation)
 	}
 	s.verdicts[entry.getKey()] = entry
 	trimItems(s.verdicts, s.view.FinalizedHeight, func(_ verdictKey, it *verdictEntry) trimRank {
-		return trimRank{it.block.Height, it.sequence, it.isAwaited(s.current.generation)}
+		return trimRank{it.block.Height, it.sequence, it.isAwaited(s.current.generation) || it.isUnwritten()}
 	})
 	return entry
 }
@@ -352,7 +370,7 @@ func (s *state) findBlame(height uint64) (lowest *verdictEntry) {
 // later, or the relay has yet to get it.
 func (s *state) pruneFinalized(finality *finalityEntry) {
 	maps.DeleteFunc(s.headers, func(block Block, h *headerEntry) bool {
-		return h.sequence < finality.sequence && h.Height <= finality.Height && s.dueHeaders[block] == nil
+		return h.sequence < finality.sequence && h.Height <= finality.Height && s.dueHeaders[block] == nil && !s.correctsRange(h)
 	})
 	maps.DeleteFunc(s.verdicts, func(_ verdictKey, v *verdictEntry) bool {
 		return v.sequence < finality.sequence && v.block.Height <= finality.Height && !v.isAwaited(s.current.generation)
@@ -366,23 +384,54 @@ func (s *state) pruneFinalized(finality *finalityEntry) {
 	s.rosters = slices.DeleteFunc(s.rosters, func(r *rosterEntry) bool { return r.Version < activeVersion })
 }
 
-// takeAnswer returns the refusal of a roster or a verdict, unless only a retry could end an obsolete one.
-func (s *state) takeAnswer(entry *delivery, isRetained bool) error {
+// correctsRange reports whether an earlier range would add its own header in place of header.
+func (s *state) correctsRange(header *headerEntry) bool {
+	for it := range s.openRanges {
+		if it.sequence < header.sequence && it.firstHeight <= header.Height && header.Height <= it.lastHeight {
+			return true
+		}
+	}
+	return false
+}
+
+// takeAnswer returns the refusal of a roster or a verdict, or of its replacement. It returns no
+// retryable one for an entry that a stored finality has made obsolete.
+func (s *state) takeAnswer(entry *delivery) error {
+	for entry.replacement != nil && IsRetryable(cmp.Or[error](entry.refusal, errTargetChanged)) {
+		entry = entry.replacement
+	}
 	delete(s.unreported, entry)
-	if err := entry.getError(); isRetained || !IsRetryable(err) {
+	if err := entry.getError(); !IsRetryable(err) || s.isRetained(entry) {
 		return err
 	}
 	return nil
 }
 
-// takeError returns why the relay has not taken an entry, once, or else why one is still pending.
-func (s *state) takeError() (err error) {
-	for entry := range s.unreported {
-		if refusal := entry.getError(); !IsRetryable(refusal) {
-			err = cmp.Or(err, refusal)
+func (s *state) isRetained(entry *delivery) bool {
+	for _, verdict := range s.verdicts {
+		if &verdict.delivery == entry {
+			return true
 		}
 	}
-	clear(s.unreported)
+	return slices.ContainsFunc(s.rosters, func(it *rosterEntry) bool { return &it.delivery == entry })
+}
+
+// checkFinalityStored fails unless the current process has stored a finality of at least height.
+func (s *state) checkFinalityStored(height uint64) error {
+	if height == 0 || (s.storedFinality.sentGeneration == s.current.generation && s.storedFinality.Height >= height) {
+		return nil
+	}
+	return cmp.Or[error](s.finality.refusal, errTargetChanged)
+}
+
+// takeError returns why the relay has not taken an entry, once for each, or else why one is still pending.
+func (s *state) takeError() (err error) {
+	for entry := range s.unreported {
+		delete(s.unreported, entry)
+		if refusal := entry.getError(); refusal != nil && !IsRetryable(refusal) {
+			return refusal
+		}
+	}
 	addRefusal := func(entry *delivery) {
 		if entry.isAwaited(s.current.generation) || entry.isUnwritten() {
 			err = cmp.Or(err, entry.refusal)
@@ -394,7 +443,7 @@ func (s *state) takeError() (err error) {
 	for _, verdict := range s.listPendingVerdicts() {
 		addRefusal(&verdict.delivery)
 	}
-	return cmp.Or(err, s.finality.refusal)
+	return err
 }
 
 // trimRank is what trimItems needs to know of an item.

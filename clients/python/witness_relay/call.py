@@ -22,11 +22,11 @@ STATE_WAIT_S_MIN = 10.0
 
 
 class Call:
-    def __init__(self, delivery: Delivery, timeout_s: float) -> None:
+    def __init__(self, delivery: Delivery, timeout_s: float, margin_s: float) -> None:
         self.delivery, self.state = delivery, delivery.state
         # Of the latest delivery. Its epoch is the call's.
         self.target = self.state.target
-        self._deadline = time.monotonic() + max(0, timeout_s)
+        self._deadline, self._margin_s = time.monotonic() + max(0, timeout_s), margin_s
         self._last_error = RelayError(f"the relay has not answered within {timeout_s} s", True)
 
     def update_state(self, update: Callable[[], Result]) -> Result:
@@ -86,7 +86,7 @@ class Call:
     def check_call(self) -> None:
         self.delivery.check_open()
         self.state.check_epoch(self.target.epoch)
-        if time.monotonic() > self._deadline + TIMEOUT_MARGIN_S:
+        if time.monotonic() > self._deadline + self._margin_s:
             raise copy.copy(self._last_error)
 
     def check_request(self, target: Target) -> None:

@@ -1,7 +1,6 @@
 """A socket whose waits end with their call, and which only its own process uses."""
 
 import _thread
-import os
 import selectors
 import socket
 import struct
@@ -13,6 +12,7 @@ from queue import SimpleQueue
 from typing import Any
 
 from .errors import RelayError
+from .fork import get_process_key
 from .worker import CHECK_INTERVAL_S, Check, Reply, run_job, wait_for_reply
 
 # How long the relay may be silent, beyond the wait that a request asks for.
@@ -45,7 +45,7 @@ class Connection(socket.socket):
         except OSError as error:
             raise RelayError(f"cannot connect to {address}: {error!r}", True) from error
         super().__init__(connected.family, connected.type, connected.proto, connected.detach())
-        self.process_id = os.getpid()
+        self.process_key = get_process_key()
         self.setblocking(False)
         self.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if sys.platform == "linux":
@@ -62,7 +62,7 @@ class Connection(socket.socket):
         """The relay closes an idle connection after 120 s, and when it stops."""
         with Selector() as selector:
             selector.register(self, selectors.EVENT_READ)
-            return self.process_id == os.getpid() and not selector.select(0)
+            return self.process_key == get_process_key() and not selector.select(0)
 
     def recv_into(self, buffer: Any, nbytes: int = 0, flags: int = 0) -> int:
         while True:
@@ -91,7 +91,7 @@ class Connection(socket.socket):
         return CONTINUE_LINE.startswith(self.recv(len(CONTINUE_LINE), socket.MSG_PEEK))
 
     def _check_request(self) -> None:
-        if self.process_id != os.getpid():
+        if self.process_key != get_process_key():
             raise RelayError("the connection belongs to the parent process", True)
         self.check_call()
 
@@ -113,5 +113,11 @@ class Connection(socket.socket):
 def open_connection(address: tuple[str, int], check_call: Check) -> Connection:
     """Connect in another thread, because nothing can interrupt the lookup of a name."""
     reply: Reply[Connection] = SimpleQueue()
-    _thread.start_new_thread(run_job, (lambda: Connection(address), reply))
+    try:
+        _thread.start_new_thread(run_job, (lambda: Connection(address), reply))
+    except RuntimeError as error:
+        # Python starts none at the task limit or during its shutdown. Other errors are a signal handler's.
+        if "new thread" not in str(error):
+            raise
+        return Connection(address)
     return wait_for_reply(reply, check_call)

@@ -1,16 +1,17 @@
 """Sends a session's state to its relay."""
 
 import copy
-import os
 import secrets
 import threading
 import time
 from collections.abc import Iterator
+from contextlib import suppress
 from functools import partial
 from itertools import count
 
 from .client import Block, Client, Conditions, format_path
 from .errors import Json, RelayError, describe_change
+from .fork import get_process_key
 from .state import BLOCK_COUNT_MAX, EXCESS_COUNT_MAX, Entry, State, Target
 from .worker import STATE_LOCK, Worker
 
@@ -33,33 +34,35 @@ class Delivery:
     """
 
     def __init__(self, client: Client, state: State, is_inherited: bool) -> None:
-        self.client, self.state, self.process_id = client, state, os.getpid()
+        self.client, self.state, self.process_key = client, state, get_process_key()
         self.state_worker, self.input_worker, self.result_worker = Worker(), Worker(), Worker()
         self.is_started = self.is_closed = False
+        workers = self.state_worker, self.input_worker, self.result_worker
+        self._unstarted_functions = [self._poll_relay, *(it.run_jobs for it in workers)]
         self._is_inherited = is_inherited
         self._input_sequences, self._result_sequences = create_sequences(), create_sequences()
 
     def start_threads(self) -> None:
-        """Do nothing if they are running."""
+        """Start those that are not running. The next call repeats this after a failure."""
         with STATE_LOCK:
-            if self.is_started:
-                return
             if self._is_inherited:
-                self.state.forget_delivered_entries()
-            workers = self.state_worker, self.input_worker, self.result_worker
-            for function in [self._poll_relay, *(it.run_jobs for it in workers)]:
-                threading.Thread(target=function, daemon=True).start()
+                self.state.inherit_entries()
+                self._is_inherited = False
+            while self._unstarted_functions:
+                threading.Thread(target=self._unstarted_functions[0], daemon=True).start()
+                del self._unstarted_functions[0]
             self.is_started = True
 
     def close(self) -> None:
         self.is_closed = True
+        self.state.ownership.release()
         for worker in (self.state_worker, self.input_worker, self.result_worker):
             worker.stop()
 
     def check_open(self) -> None:
         if self.is_closed:
             raise RelayError("the session is closed")
-        if self.process_id != os.getpid():
+        if self.process_key != get_process_key():
             raise RelayError("the call belongs to the parent process", True)
 
     def check_target(self, target: Target) -> None:
@@ -71,12 +74,16 @@ class Delivery:
         """A read needs the inputs only applied. With `should_store`, a 507 is sent again."""
         state, target = self.state, self.state.target
         send = partial(self._send_entry, self._input_sequences, target)
-        for roster in list(state.rosters.values()):
-            if roster.is_due(target) or (should_store and roster.is_unwritten()):
+        self._require_initialized_relay(target)
+        for key, roster in list(state.rosters.items()):
+            if roster.sent_target is None:
+                state.discard_superseded(state.rosters, key, roster.body["version"])
+            is_pending = roster.is_due(target) or (should_store and roster.is_unwritten())
+            if is_pending and key in state.rosters:
                 send(roster, "PUT", "/v1/roster", roster.body)
                 if roster.is_rejected() and roster in state.rosters.values():
                     state.unreported_entries[roster] = None
-        entries, view = list(state.due_headers.values()), state.view_entry
+        entries, view = state.list_due_headers(), state.view_entry
         if should_resend_view or view.is_due(target) or (should_store and view.is_unwritten()):
             # A relay that has lost its disk needs the roots before it can accept a witness.
             batch, entries = entries[:VIEW_HEADER_COUNT], entries[VIEW_HEADER_COUNT:]
@@ -88,18 +95,34 @@ class Delivery:
             path, headers = f"/v1/headers?epoch={target.epoch}", self._build_headers(batch)
             self._send_required_entry(target, Entry({}), "POST", path, headers)
             state.mark_headers_sent(batch)
+        if state.ownership.is_local():
+            state.ownership.mark_initialized(target.instance)
         if should_store and (error := view.get_error()):
             raise error
         return target
+
+    def _require_initialized_relay(self, target: Target) -> None:
+        """Keep a forked process from giving a relay the view before that has the owner's roots."""
+        self.check_open()
+        ownership = self.state.ownership
+        if ownership.is_local():
+            return
+        if ownership.is_released():
+            self.state.take_ownership()
+        elif not ownership.is_initialized(target.instance):
+            # The owner may have followed a later relay process than `target`.
+            self._send_entry(self._input_sequences, target, Entry({}), "GET", "/healthz", None)
+            raise RelayError("the parent process has yet to give this relay the view", True)
 
     def send_results(self, target: Target) -> None:
         self.check_target(target)
         # A verdict that is added from here on has a higher sequence, so this does not prune it.
         state, finality = self.state, self.state.finality
         for (block, root), verdict in list(state.verdicts.items()):
-            is_pending = verdict.is_due(target) or verdict.is_unwritten()
-            if is_pending and state.verdicts.get((block, root)) is verdict:
-                self._send_verdict(target, block, verdict)
+            if verdict.is_due(target) or verdict.is_unwritten():
+                state.discard_superseded(state.verdicts, (block, root), (block, root))
+                if state.verdicts.get((block, root)) is verdict:
+                    self._send_verdict(target, block, verdict)
         height = finality.body["height"]
         if not (height and (finality.is_due(target) or finality.is_unwritten())):
             return
@@ -111,6 +134,7 @@ class Delivery:
         path = f"/v1/finalized?epoch={target.epoch}"
         self._send_entry(self._result_sequences, target, finality, "PUT", path, finality.body)
         if finality.refusal is None:
+            state.stored_finality = finality
             state.prune_finalized(finality)
 
     def _poll_relay(self) -> None:
@@ -128,8 +152,9 @@ class Delivery:
         while not self.is_closed:
             time.sleep(max(0, next_time - time.monotonic()))
             next_time = time.monotonic() + POLL_INTERVAL_S
-            self._probe_relay(next_time)
             # A failure is left to the next poll, and the validator's next call reports it.
+            with suppress(Exception):
+                self._probe_relay(next_time)
             if self.input_worker.is_queue_empty():
                 self.input_worker.submit_job(send_state)
 
@@ -153,6 +178,9 @@ class Delivery:
     def _build_view(self) -> Json:
         view = self.state.view
         limits = [max(height, 1) - 1 for height, _ in self.state.list_blames(view.finalized_height)]
+        if self.state.finality.is_inherited:
+            # It would overtake the verdicts that the session's owner has yet to deliver.
+            limits.append(0)
         return {
             "epoch": view.epoch,
             "turns": [turn._asdict() for turn in view.turns],

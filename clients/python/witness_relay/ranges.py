@@ -21,7 +21,7 @@ LINE_LEN_MAX = 4096
 class RangeReader:
     def __init__(self, call: Call, heights: range, headers: list[Json]) -> None:
         self._heights, self._headers = heights, sorted(headers, key=itemgetter("height"))
-        self._sequence = call.submit_update(call.state.create_sequence)
+        self._range = call.submit_update(partial(call.state.open_range, heights))
         # That of the current witness.
         self._call = call
         self._page: Generator[Witness, None, None] | None = None
@@ -48,7 +48,7 @@ class RangeReader:
         call, headers = self._call, self._select_headers(heights)
         # The headers take the way of all others, so that none overtakes a correction.
         headers = call.update_state(
-            partial(call.state.add_range_headers, call.target.epoch, self._sequence, headers)
+            partial(call.state.add_range_headers, call.target.epoch, self._range.sequence, headers)
         )
         target, wait_s, data = call.send_inputs(), call.compute_wait_s(), None
         path = f"/v1/sync?epoch={target.epoch}&timeout_ms={round(wait_s * 1000)}&post_headers=false"

@@ -2,15 +2,16 @@
 
 import _thread
 import json
-import os
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from typing import Literal, Self
 
-from .call import Call
+from .call import TIMEOUT_MARGIN_S, Call
 from .client import Block, Client, Witness, check_commitment, format_path, parse_hash, parse_json
+from .connection import RESPONSE_TIMEOUT_S
 from .delivery import Delivery
 from .errors import Json, RelayError, create_api_error
+from .fork import get_process_key
 from .ranges import DISK_WAIT_S, RangeReader
 from .state import State, parse_block, parse_headers
 from .view import check_unsigned
@@ -28,16 +29,16 @@ class Session:
     background. A rollback ends the other calls with `stale_epoch`.
 
     Threads may share a session. A signal handler may call it, or raise an exception during a call.
-    In a forked process it continues as a separate session, with the view, the roots and the
-    updates that the relay lacks.
+    A forked process delivers its own updates, and the inherited ones only once its parent has
+    closed the session or exited.
     """
 
     def __init__(self, client: Client, view: Json, headers: Iterable[Json] = ()) -> None:
         """A validator that restarts passes its unfinalized `headers`, with their roots."""
         self._client, self._state, self._is_closed = client, State(), False
         self._state.merge_view(view, parse_headers(headers))
-        # By process ID, because a fork inherits no thread.
-        self._deliveries = {os.getpid(): Delivery(client, self._state, is_inherited=False)}
+        # By process, because a fork inherits no thread.
+        self._deliveries = {get_process_key(): Delivery(client, self._state, is_inherited=False)}
         self._open_delivery()
 
     def __enter__(self) -> Self:
@@ -92,9 +93,10 @@ class Session:
         """Return the whole witness of a block. Post its header first.
 
         `buffer` may be the `data` of an earlier witness, whose memory is then overwritten. After a
-        root is returned for a block and its producer, any other is `witness_conflict`.
+        root is returned for a block and its producer, any other is `witness_conflict`. With a
+        `timeout_s` of 0 or less it waits for no missing witness, and up to 10 s for a transfer.
         """
-        call, block = self._start_call(timeout_s), parse_block(height, block_hash)
+        call, block = self._start_read(timeout_s), parse_block(height, block_hash)
 
         def read() -> Witness:
             target = call.send_inputs()
@@ -124,7 +126,7 @@ class Session:
             raise create_api_error(400, "invalid_request", message)
         heights = range(first_height, last_height + 1)
         reader = RangeReader(self._start_call(timeout_s), heights, parse_headers(headers))
-        return reader.iterate_witnesses(partial(self._start_call, timeout_s))
+        return reader.iterate_witnesses(partial(self._start_read, timeout_s))
 
     def publish_witness(
         self,
@@ -159,15 +161,17 @@ class Session:
         """Declare that no witness up to `height` is needed, after the invalid verdicts up to it."""
         call = self._start_call(timeout_s)
         call.submit_update(partial(self._state.add_finality, height))
-        deliver_results(call, lambda: self._state.finality.refusal)
+        deliver_results(call, partial(self._state.get_finality_error, height))
 
     def synchronize(self, timeout_s: float = TIMEOUT_S) -> None:
         """Return when the running relay process has stored every update.
 
-        Call it before `close` if an update has timed out. It fails once if the relay has rejected
-        such a roster or invalid verdict.
+        Call it before `close` if an update has timed out. It fails once for each such roster or
+        invalid verdict that the relay has rejected.
         """
-        deliver_results(self._start_call(timeout_s), self._state.take_error, should_store=True)
+        call = self._start_call(timeout_s)
+        finality = call.submit_update(lambda: self._state.finality)
+        deliver_results(call, partial(self._state.take_error, finality), should_store=True)
 
     def _publish_once(self, call: Call, block: Block, body: memoryview) -> Json:
         state, target = self._state, call.send_inputs()
@@ -189,12 +193,17 @@ class Session:
         return result
 
     def _start_call(self, timeout_s: float) -> Call:
-        return Call(self._open_delivery(), timeout_s)
+        return Call(self._open_delivery(), timeout_s, TIMEOUT_MARGIN_S)
+
+    def _start_read(self, timeout_s: float) -> Call:
+        """A `timeout_s` of 0 or less asks for a witness that the relay has, which takes a transfer."""
+        margin_s = TIMEOUT_MARGIN_S if timeout_s > 0 else RESPONSE_TIMEOUT_S
+        return Call(self._open_delivery(), timeout_s, margin_s)
 
     def _open_delivery(self) -> Delivery:
-        process_id = os.getpid()
-        delivery = self._deliveries.get(process_id) or self._deliveries.setdefault(
-            process_id, Delivery(self._client, self._state, is_inherited=True)
+        process_key = get_process_key()
+        delivery = self._deliveries.get(process_key) or self._deliveries.setdefault(
+            process_key, Delivery(self._client, self._state, is_inherited=True)
         )
         if self._is_closed:
             delivery.close()

@@ -1,12 +1,14 @@
 """What a validator has said and read, and which part of it the relay lacks."""
 
 import copy
-from collections.abc import Callable, Iterable
+import weakref
+from collections.abc import Callable, Hashable, Iterable
 from dataclasses import dataclass
 from typing import Any, NamedTuple, TypeVar
 
 from .client import Block, parse_hash
-from .errors import Json, RelayError, create_api_error
+from .errors import Json, RelayError, create_api_error, describe_change
+from .fork import LatestBodies, Ownership
 from .view import View, check_unsigned, parse_key
 
 Key = TypeVar("Key")
@@ -41,19 +43,28 @@ class Entry:
     conflict_time: float | None = None
     # That process has lacked the verdict's commitment for too long, so no call waits for it.
     is_overdue: bool = False
+    # From before a fork, so the session's owner delivers it.
+    is_inherited: bool = False
+    # The later entry whose answer the calls of this one return.
+    replacement: "Entry | None" = None
+
+    def replace_entry(self, old: "Entry", target: Target) -> None:
+        """Make the calls that wait for `old` depend on this entry, `synchronize` included."""
+        if old.is_due(target) or old.is_unwritten():
+            old.replacement, self.refusal = self, describe_change()
 
     def is_rejected(self) -> bool:
         return self.refusal is not None and not self.refusal.retryable
 
     def is_due(self, target: Target) -> bool:
-        return self.sent_target != target and not self.is_rejected()
+        return self.sent_target != target and not (self.is_rejected() or self.is_inherited)
 
     def is_awaited(self, target: Target) -> bool:
         return self.is_due(target) and not self.is_overdue
 
     def is_unwritten(self) -> bool:
         """After a 507 the process has applied the update, and retries the write while it runs."""
-        return self.refusal is not None and self.refusal.status == 507
+        return self.refusal is not None and self.refusal.status == 507 and not self.is_inherited
 
     def get_error(self) -> RelayError | None:
         error = copy.copy(self.refusal)
@@ -62,12 +73,23 @@ class Entry:
         return error
 
 
+@dataclass(eq=False)
+class OpenRange:
+    heights: range
+    # That of its call.
+    sequence: int
+
+
 class State:
     def __init__(self) -> None:
         # No process has this instance, so the first request is answered with the actual one.
         self.target = Target("unknown", 0)
         self.last_sequence = 0
         self.view, self.view_entry, self.finality = View(), Entry({}), Entry({"height": 0})
+        # The latest one that a relay has confirmed.
+        self.stored_finality = self.finality
+        self.ownership, self.latest_bodies = Ownership(), LatestBodies()
+        self.open_ranges: weakref.WeakSet[OpenRange] = weakref.WeakSet()
         self.rosters: dict[int, Entry] = {}
         # In the order of the calls: the relay takes the last header as the tip.
         self.headers: dict[Block, Entry] = {}
@@ -89,15 +111,49 @@ class State:
     def replace_instance(self, previous: Target, instance: str) -> None:
         if previous == self.target:
             self.target = previous._replace(instance=instance)
-            self.due_headers = self.headers.copy()
+            self.mark_headers_due()
             for verdict in self.verdicts.values():
                 verdict.conflict_time, verdict.is_overdue = None, False
 
-    def forget_delivered_entries(self) -> None:
-        """A forked process would resend them without the corrections that its parent makes."""
-        self.headers = self.due_headers.copy()
-        remove_entries(self.verdicts, lambda _, it: it.sent_target == self.target)
-        remove_entries(self.rosters, lambda _, it: it.sent_target == self.target)
+    def mark_headers_due(self) -> None:
+        self.due_headers = {block: it for block, it in self.headers.items() if not it.is_inherited}
+
+    def list_entries(self) -> list[Entry]:
+        entries = [*self.rosters.values(), *self.headers.values(), *self.verdicts.values()]
+        return [self.view_entry, self.finality, *entries]
+
+    def inherit_entries(self) -> None:
+        for entry in self.list_entries():
+            entry.is_inherited = True
+        self.due_headers, self.unreported_entries = {}, {}
+
+    def take_ownership(self) -> None:
+        """Deliver the inherited entries from now on, as to a new relay process."""
+        self.ownership = Ownership()
+        for entry in self.list_entries():
+            entry.is_inherited = False
+        self.view_entry = Entry({})
+        self.mark_headers_due()
+
+    def find_header(self, block: Block) -> Entry | None:
+        """Discard the header of `block` if another process has corrected it."""
+        entry = self.headers.get(block)
+        if entry and any(
+            self.latest_bodies.is_superseded(*it)
+            for it in list_claims(self.build_header(entry.body))
+        ):
+            del self.headers[block]
+            self.due_headers.pop(block, None)
+            return None
+        return entry
+
+    def list_due_headers(self) -> list[Entry]:
+        return [entry for block in list(self.due_headers) if (entry := self.find_header(block))]
+
+    def discard_superseded(self, entries: dict[Key, Entry], key: Key, shared_key: Hashable) -> None:
+        """Remove the item `key` if another process has corrected it."""
+        if key in entries and self.latest_bodies.is_superseded(shared_key, entries[key].body):
+            del entries[key]
 
     def merge_view(self, update: Json, headers: list[Json]) -> None:
         view = self.view.merge(update)
@@ -105,15 +161,16 @@ class State:
             self.target = self.target._replace(epoch=view.epoch)
             self.finality = Entry({"height": 0})
             remove_entries(self.headers, lambda block, _: block[0] > view.finalized_height)
-            self.due_headers = self.headers.copy()
+            self.mark_headers_due()
         self.view, self.view_entry = view, Entry({})
-        self.add_finality(view.finalized_height)
+        self.add_finality(update.get("finalized_height") or 0)
         self.add_headers(headers)
 
     def add_finality(self, height: int) -> None:
         update = {"epoch": self.view.epoch, "turns": [], "finalized_height": height}
         self.view = self.view.merge(update)
-        if height > self.finality.body["height"] or self.finality.is_rejected():
+        is_repeated = self.finality.is_rejected() or (height and self.finality.is_inherited)
+        if height > self.finality.body["height"] or is_repeated:
             self.finality = Entry({"height": self.view.finalized_height}, self.create_sequence())
 
     def add_headers(self, headers: list[Json], sequence: int = 0) -> None:
@@ -125,9 +182,15 @@ class State:
                 continue
             if root := header.get("witness_root"):
                 self.set_root(block, header["producer"], root)
+                self.latest_bodies.record_body((block, header["producer"]), root)
+            self.latest_bodies.record_body(block, header["producer"])
             entry = Entry(header, sequence)
             append_item(self.headers, block, entry)
             append_item(self.due_headers, block, entry)
+
+    def open_range(self, heights: range) -> OpenRange:
+        self.open_ranges.add(open_range := OpenRange(heights, self.create_sequence()))
+        return open_range
 
     def add_range_headers(self, epoch: int, sequence: int, headers: list[Json]) -> list[Json]:
         """Add the headers that are not yet known, and return each one with its corrections."""
@@ -151,8 +214,12 @@ class State:
             is_corrected = old.body["version"] == roster["version"] and old.sent_target is None
             if is_corrected or old.body == roster:
                 self.unreported_entries.pop(self.rosters.pop(key), None)
-            elif old.is_rejected() or (index < excess_count and old.sent_target):
+                entry.replace_entry(old, self.target)
+            elif old.is_rejected() or (
+                index < excess_count and old.sent_target and not old.is_unwritten()
+            ):
                 del self.rosters[key]
+        self.latest_bodies.record_body(roster["version"], roster)
         self.rosters[entry.sequence] = entry
         return entry
 
@@ -160,11 +227,15 @@ class State:
         entry = Entry({"result": result, "witness_root": root}, self.create_sequence())
         if old := self.verdicts.get((block, root)):
             self.unreported_entries.pop(old, None)
+            entry.replace_entry(old, self.target)
+        self.latest_bodies.record_body((block, root), entry.body)
         append_item(self.verdicts, (block, root), entry)
         self.trim_items(
             self.verdicts,
             lambda key: key[0][0],
-            lambda key: self.verdicts[key].is_awaited(self.target),
+            lambda key: (
+                self.verdicts[key].is_awaited(self.target) or self.verdicts[key].is_unwritten()
+            ),
         )
         return entry
 
@@ -205,7 +276,7 @@ class State:
 
     def record_read(self, source: Target, block: Block, producer: str, root: str) -> None:
         """Like `record_root`. Also raise if the block's header now names another producer."""
-        if header := self.headers.get(block):
+        if header := self.find_header(block):
             check_producer(header.body, producer)
         self.record_root(source, block, producer, root)
 
@@ -215,9 +286,12 @@ class State:
             message = f"the relay has witness_root {root}, but the session has {expected}"
             raise create_api_error(409, "witness_conflict", message)
         self.set_root(block, producer, root)
-        if source != self.target and (header := self.headers.get(block)):
-            # A new process may have got the header during the request, and so without this root.
-            self.headers[block] = self.due_headers[block] = Entry(header.body, header.sequence)
+        if header := self.headers.get(block):
+            # The session's owner lacks a root that only this process has read.
+            header.is_inherited &= expected is not None
+            if source != self.target and not header.is_inherited:
+                # A new process may have got the header during the request, and so without this root.
+                self.headers[block] = self.due_headers[block] = Entry(header.body, header.sequence)
         self.check_epoch(source.epoch)
 
     def check_epoch(self, epoch: int) -> None:
@@ -252,8 +326,14 @@ class State:
         def is_obsolete(block: Block, entry: Entry) -> bool:
             return entry.sequence < sequence and block[0] <= height
 
+        def is_needed(block: Block, header: Entry) -> bool:
+            """An earlier range would otherwise add its own header again."""
+            return block in self.due_headers or any(
+                it.sequence < header.sequence and block[0] in it.heights for it in self.open_ranges
+            )
+
         remove_entries(
-            self.headers, lambda key, it: is_obsolete(key, it) and key not in self.due_headers
+            self.headers, lambda key, it: is_obsolete(key, it) and not is_needed(key, it)
         )
         remove_entries(
             self.verdicts,
@@ -264,7 +344,12 @@ class State:
         remove_entries(self.rosters, lambda _, it: it.body["version"] < max(versions, default=0))
 
     def take_answer(self, entry: Entry) -> RelayError | None:
-        """Return the refusal of a roster or a verdict, unless only a retry could end an obsolete one."""
+        """Return the refusal of a roster or a verdict, or of its replacement.
+
+        There is no retryable one for an entry that a stored finality has made obsolete.
+        """
+        while entry.replacement and not entry.is_rejected():
+            entry = entry.replacement
         self.unreported_entries.pop(entry, None)
         error = entry.get_error()
         if error and error.retryable:
@@ -272,14 +357,26 @@ class State:
             return error if is_retained else None
         return error
 
-    def take_error(self) -> RelayError | None:
-        """Return why the relay has not taken an entry, once, or else why one is still pending."""
-        errors = [it.get_error() for it in self.unreported_entries]
-        self.unreported_entries.clear()
-        errors = [it for it in errors if it and not it.retryable]
+    def get_finality_error(self, height: int) -> RelayError | None:
+        """Return None if the current process has stored a finality of at least `height`."""
+        stored = self.stored_finality
+        if not height or (stored.sent_target == self.target and stored.body["height"] >= height):
+            return None
+        return self.finality.refusal or describe_change()
+
+    def take_error(self, finality: Entry) -> RelayError | None:
+        """Return why the relay has not taken an entry, once for each, or else why one is pending.
+
+        `finality` is the latest one at the start of the call.
+        """
+        for entry in list(self.unreported_entries):
+            del self.unreported_entries[entry]
+            if (error := entry.get_error()) and not error.retryable:
+                return error
         entries = [*self.rosters.values(), *self.verdicts.values()]
-        errors += [it.refusal for it in entries if it.is_awaited(self.target) or it.is_unwritten()]
-        return next(filter(None, errors), self.finality.refusal)
+        errors = [it.refusal for it in entries if it.is_awaited(self.target) or it.is_unwritten()]
+        height = 0 if finality.is_inherited else finality.body["height"]
+        return next(filter(None, errors), self.get_finality_error(height))
 
 
 def parse_block(height: int, block_hash: str) -> Block:
@@ -300,6 +397,12 @@ def parse_headers(headers: Iterable[Json]) -> list[Json]:
 
 def get_block(header: Json) -> Block:
     return header["height"], header["block_hash"]
+
+
+def list_claims(header: Json) -> list[tuple[Hashable, object]]:
+    """Return what a later header can correct: the block's producer, and that producer's root."""
+    block, producer, root = get_block(header), header["producer"], header.get("witness_root")
+    return [(block, producer), ((block, producer), root)] if root else [(block, producer)]
 
 
 def check_producer(header: Json, producer: str) -> None:

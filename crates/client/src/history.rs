@@ -93,7 +93,10 @@ impl Client {
     ) -> WitnessRange {
         headers.sort_by_key(|header| header.height);
         let (page, spare_buffer) = Default::default();
-        let call = self.session.clone().map(|delivery| RangeCall::new(delivery, self.epoch));
+        let call = self
+            .session
+            .clone()
+            .map(|delivery| RangeCall::new(delivery, self.epoch, heights.clone()));
         WitnessRange { client: self.clone(), call, heights, headers, timeout, page, spare_buffer }
     }
 }

@@ -1,5 +1,6 @@
 //! What ends a session's call: its timeout, or a rollback.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -89,11 +90,18 @@ pub(crate) struct RangeCall {
     call_id: u64,
 }
 
+impl Drop for RangeCall {
+    fn drop(&mut self) {
+        self.delivery.lock_state().open_ranges.remove(&self.call_id);
+    }
+}
+
 impl RangeCall {
     /// By default, `epoch` is the session's present one.
-    pub fn new(delivery: Arc<Delivery>, epoch: Option<u64>) -> Self {
+    pub fn new(delivery: Arc<Delivery>, epoch: Option<u64>, heights: RangeInclusive<u64>) -> Self {
         let mut state = delivery.lock_state();
         let (epoch, call_id) = (epoch.unwrap_or(state.view.epoch), state.create_call_id());
+        state.open_ranges.insert(call_id, heights);
         drop(state);
         Self { delivery, epoch, call_id }
     }

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::Stream;
+use tokio::sync::oneshot::error::TryRecvError;
 use tokio::time::Instant;
 use witness_api_types::ChainError;
 
@@ -20,6 +21,7 @@ pub(crate) use self::delivery::Delivery;
 use self::delivery::{Stage, Target};
 use self::event_follower::EventFollower;
 use self::state::Update;
+use crate::connection::{RESPONSE_TIMEOUT, apply_timeout};
 use crate::history::WitnessRange;
 use crate::types::*;
 use crate::{Client, Error, Result, Witness};
@@ -206,7 +208,7 @@ impl Session {
     /// Sends whatever the relay lacks. Succeeds if the relay has stored all of it.
     ///
     /// If the relay has rejected an update since its own call ended, or has lacked the commitment of an
-    /// `invalid` verdict for 30 s, one call fails with that error, which is not retryable.
+    /// `invalid` verdict for 30 s, one call fails for each such update, and not retryably.
     pub async fn synchronize_state(&self) -> Result<()> {
         let epoch = self.get_epoch();
         self.delivery.lock_state().mark_refused_unsent();
@@ -220,7 +222,7 @@ impl Session {
         self.delivery.lock_state().view.epoch
     }
 
-    /// Returns the relay's answer to `update`, or else the result of the delivery.
+    /// Returns the relay's answer to `update` or to its replacement, or else the delivery's error.
     async fn submit_update(
         &self,
         update: Update,
@@ -231,11 +233,19 @@ impl Session {
             let mut state = self.delivery.lock_state();
             (state.add_update(update).inspect(|_| state.add_headers(headers))?, state.view.epoch)
         };
-        let result = self.delivery.run_in_epoch(epoch, self.delivery.deliver_state(stage)).await;
-        match answer.try_recv() {
-            // The view's answer says nothing about the headers that follow it.
-            Ok(Ok(())) if !headers.is_empty() => result.map(drop),
-            answer => answer.unwrap_or(result.map(drop)),
+        let deadline = Instant::now() + RESPONSE_TIMEOUT;
+        loop {
+            let timeout = deadline.saturating_duration_since(Instant::now());
+            let delivery =
+                async { apply_timeout(timeout, self.delivery.deliver_state(stage)).await? };
+            let result = self.delivery.run_in_epoch(epoch, delivery).await.map(drop);
+            match answer.try_recv() {
+                // The update that has replaced this one during the delivery has yet to be sent.
+                Err(TryRecvError::Empty) if result.is_ok() => {}
+                // The view's answer says nothing about the headers that follow it.
+                Ok(Ok(())) if !headers.is_empty() => return result,
+                answer => return answer.unwrap_or(result),
+            }
         }
     }
 }

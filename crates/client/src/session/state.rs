@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::mem::discriminant;
 use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tokio::sync::{oneshot, watch};
@@ -49,8 +50,8 @@ struct Entry {
     conflict_time: Option<Instant>,
     /// The instance has lacked the commitment of this verdict for too long, so no call waits for it.
     is_overdue: bool,
-    /// Receives the relay's first answer.
-    reply: Option<oneshot::Sender<Result<()>>>,
+    /// The calls that wait for the relay's next answer: its own, and those of the verdicts that it replaced.
+    replies: Vec<oneshot::Sender<Result<()>>>,
 }
 
 #[derive(Default)]
@@ -62,6 +63,8 @@ pub(super) struct State {
     entries: BTreeMap<u64, Entry>,
     last_call_id: u64,
     pub blocks: Blocks,
+    /// The heights of each range that exists, by the ID of its call.
+    pub open_ranges: BTreeMap<u64, RangeInclusive<u64>>,
     instance: String,
     /// Rises with each new instance and epoch.
     pub generation: u64,
@@ -70,20 +73,36 @@ pub(super) struct State {
 }
 
 impl Entry {
-    fn new(update: Update, reply: Option<oneshot::Sender<Result<()>>>) -> Self {
-        let (is_sent, is_confirmed, refusal, conflict_time, is_overdue) = Default::default();
-        Self { update, is_sent, is_confirmed, refusal, conflict_time, is_overdue, reply }
+    fn new(update: Update) -> Self {
+        let (is_sent, is_confirmed, refusal, conflict_time, is_overdue, replies) =
+            Default::default();
+        Self { update, is_sent, is_confirmed, refusal, conflict_time, is_overdue, replies }
+    }
+
+    fn has_caller(&self) -> bool {
+        self.replies.iter().any(|reply| !reply.is_closed())
+    }
+
+    /// Makes the calls that wait for `replaced` depend on this entry, `synchronize_state` included.
+    fn inherit_callers(&mut self, replaced: Entry) {
+        let is_stored = replaced.is_sent && replaced.refusal.is_none();
+        // A delivery sends every part of the view that precedes its call.
+        if !is_stored && !matches!(self.update, Update::View(_)) {
+            self.refusal = Some(Error::create_retry("an update was replaced during the call"));
+        }
+        self.replies.extend(replaced.replies.into_iter().filter(|reply| !reply.is_closed()));
     }
 
     /// Removes what `later` repeats or corrects, and returns whether that is the whole update. Only a
     /// verdict is corrected while its call still waits for the answer.
     fn remove_replaced_part(&mut self, later: &Update) -> bool {
+        let has_caller = self.has_caller();
         match (&mut self.update, later) {
             (Update::Verdict(block, old), Update::Verdict(later_block, new)) => {
                 let roots = old.witness_root.zip(new.witness_root);
                 block == later_block && roots.is_none_or(|(old, new)| old == new)
             }
-            _ if self.reply.as_ref().is_some_and(|reply| !reply.is_closed()) => false,
+            _ if has_caller => false,
             (Update::View(old), Update::View(new))
                 if old.finalized_height <= new.finalized_height =>
             {
@@ -124,20 +143,29 @@ impl State {
                 self.start_epoch(view);
             }
         }
-        self.entries.retain(|id, entry| *id == REPLAY_ID || !entry.remove_replaced_part(&update));
+        let mut entry = Entry::new(update.clone());
+        let replaced =
+            self.entries.extract_if(..REPLAY_ID, |_, it| it.remove_replaced_part(&update));
+        replaced.for_each(|(_, it)| entry.inherit_callers(it));
         self.unreported.retain(|_, entry| !entry.remove_replaced_part(&update));
-        let is_finality = matches!(update, Update::Finalized(_));
-        let is_short = is_finality || matches!(update, Update::Roster(_));
+        let is_short = matches!(update, Update::Finalized(_) | Update::Roster(_));
         let count_max = if is_short { SHORT_QUEUE_LEN_MAX } else { UPDATE_COUNT_MAX };
         let kind = discriminant(&update);
         let same_kind = self.entries.iter().filter(|(_, it)| discriminant(&it.update) == kind);
         let excess = same_kind.rev().skip(count_max - 1);
-        let obsolete = excess.filter(|(_, it)| is_finality || it.is_confirmed || it.is_overdue);
+        let obsolete = excess.filter(|(_, it)| match (&it.update, &update) {
+            (Update::Finalized(old), Update::Finalized(new)) => old <= new && !it.has_caller(),
+            _ => it.is_confirmed || it.is_overdue,
+        });
         for id in Vec::from_iter(obsolete.map(|(id, _)| *id)) {
-            self.entries.remove(&id);
+            let removed = self.entries.remove(&id).expect("the ID is that of an entry");
+            if matches!(update, Update::Finalized(_)) {
+                entry.inherit_callers(removed);
+            }
         }
         let ((reply, answer), id) = (oneshot::channel(), self.create_call_id());
-        self.entries.insert(id, Entry::new(update, Some(reply)));
+        entry.replies.push(reply);
+        self.entries.insert(id, entry);
         Ok(answer)
     }
 
@@ -160,7 +188,7 @@ impl State {
         let is_abandoned = |it: &Entry| matches!(it.update, Update::View(_) | Update::Finalized(_));
         self.unreported.retain(|_, it| !is_abandoned(it));
         let abandoned = self.entries.extract_if(.., |_, it| is_abandoned(it));
-        for reply in abandoned.filter_map(|(_, entry)| entry.reply) {
+        for reply in abandoned.flat_map(|(_, entry)| entry.replies) {
             let _ = reply.send(Err(describe_rollback()));
         }
         self.rollbacks.send_replace(());
@@ -170,7 +198,7 @@ impl State {
     fn start_generation(&mut self) {
         self.generation += 1;
         let replay = View { epoch: self.view.epoch, ..View::default() };
-        self.entries.insert(REPLAY_ID, Entry::new(Update::View(replay), None));
+        self.entries.insert(REPLAY_ID, Entry::new(Update::View(replay)));
     }
 
     pub fn add_headers(&mut self, headers: &[PostedHeader]) {
@@ -271,15 +299,17 @@ impl State {
     /// Returns why the relay has not taken an update, once, or else why one is still pending.
     pub fn take_error(&mut self) -> Option<Error> {
         let mut pending = self.entries.values().filter(|it| !it.is_overdue);
-        let mut unreported = std::mem::take(&mut self.unreported).into_values();
-        unreported.find_map(|it| it.refusal).or_else(|| pending.find_map(|it| it.refusal.clone()))
+        let unreported = self.unreported.pop_first().and_then(|(_, it)| it.refusal);
+        unreported.or_else(|| pending.find_map(|it| it.refusal.clone()))
     }
 
     /// Records the current instance's answer to an update.
     pub fn record_answer(&mut self, id: u64, answer: Result<()>) {
         let Some(entry) = self.entries.get_mut(&id) else { return };
-        let is_reported =
-            entry.reply.take().is_some_and(|reply| reply.send(answer.clone()).is_ok());
+        let mut is_reported = false;
+        for reply in entry.replies.drain(..) {
+            is_reported |= reply.send(answer.clone()).is_ok();
+        }
         // After a 507 the relay has applied the update, and retries the write for as long as it runs.
         let is_applied = answer.as_ref().err().is_none_or(|error| error.status() == Some(507));
         let was_overdue = std::mem::take(&mut entry.is_overdue);
@@ -320,7 +350,7 @@ impl State {
             body.retryable = false;
         }
         if !matches!(update, Update::Verdict(_, body) if body.result != Verdict::Invalid) {
-            self.unreported.insert(id, Entry { refusal: Some(error), ..Entry::new(update, None) });
+            self.unreported.insert(id, Entry { refusal: Some(error), ..Entry::new(update) });
         }
     }
 
@@ -332,7 +362,7 @@ impl State {
         let Some(Update::View(mut part)) = entry else { return };
         // Its finality is confirmed like any other: after the verdicts, and only once it is on disk.
         if let Some(height) = part.finalized_height.take() {
-            self.entries.insert(id, Entry::new(Update::Finalized(height), None));
+            self.entries.insert(id, Entry::new(Update::Finalized(height)));
         }
         self.view = self.view.merge_view(&part).expect("`build_view` has merged them");
         let oldest_turn = self.view.turns.get_turns().iter().nth_back(SCHEDULE_TURNS_MAX - 1);
@@ -345,8 +375,13 @@ impl State {
     fn prune_finalized(&mut self, finalized_height: u64, last_id: u64) {
         self.view.finalized_height = self.view.finalized_height.max(Some(finalized_height));
         let is_needed = |id, height| id > last_id || height > finalized_height;
-        (self.blocks.headers)
-            .retain(|(height, _), entry| is_needed(entry.sequence.0, *height) || !entry.is_sent);
+        // An earlier range would add its own header in place of a discarded one.
+        let corrects_range =
+            |id, height| self.open_ranges.range(..id).any(|(_, it)| it.contains(&height));
+        self.blocks.headers.retain(|&(height, _), entry| {
+            let id = entry.sequence.0;
+            is_needed(id, height) || !entry.is_sent || corrects_range(id, height)
+        });
         (self.unreported)
             .retain(|_, it| !matches!(it.update, Update::Finalized(it) if it <= finalized_height));
         let active_versions = self.entries.values().filter_map(|entry| match &entry.update {

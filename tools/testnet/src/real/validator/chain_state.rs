@@ -3,7 +3,9 @@
 //! Reads bypass the session. It would buffer each witness, and its resent roots would hide the faults
 //! of catch-up from the checker.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Mutex, MutexGuard};
 
 use anyhow::{Context, Result};
 use tokio::time::sleep;
@@ -20,12 +22,20 @@ pub struct ChainState<'a> {
     relay: &'a Relay,
     session: Session,
     finalized_height: AtomicU64,
+    /// The finalities whose calls have failed retryably, until their retries end.
+    retried_heights: Mutex<BTreeSet<u64>>,
 }
 
 impl<'a> ChainState<'a> {
     pub fn new(run: &'a Run, relay: &'a Relay) -> Self {
         let session = Session::new(relay.client.clone());
-        Self { run, relay, session, finalized_height: AtomicU64::new(0) }
+        Self {
+            run,
+            relay,
+            session,
+            finalized_height: AtomicU64::new(0),
+            retried_heights: Mutex::default(),
+        }
     }
 
     pub async fn submit_schedule(&self, update: &ScheduleUpdate) -> Result<()> {
@@ -56,7 +66,16 @@ impl<'a> ChainState<'a> {
         if self.finalized_height.fetch_max(height, Ordering::Relaxed) >= height {
             return Ok(());
         }
-        match self.retry_call(|| self.session.put_finalized(height)).await {
+        let put_finalized = || async {
+            let result = self.session.put_finalized(height).await;
+            if result.as_ref().is_err_and(|error| error.is_retryable()) {
+                self.lock_retried_heights().insert(height);
+            }
+            result
+        };
+        let result = self.retry_call(put_finalized).await;
+        self.lock_retried_heights().remove(&height);
+        match result {
             // The schedule is delayed. A later block then supplies finality.
             Err(error) if error.code() == Some("finality_above_schedule") => Ok(()),
             result => result.context("PUT /v1/finalized"),
@@ -67,11 +86,17 @@ impl<'a> ChainState<'a> {
     pub async fn synchronize_state(&self) -> Result<()> {
         loop {
             match self.retry_call(|| self.session.synchronize_state()).await {
-                // As in `advance_finality`, whose retry has yet to take this answer.
-                Err(error) if error.code() == Some("finality_above_schedule") => {}
+                // One for each pending retry of `advance_finality`, which gets its own answer.
+                Err(error)
+                    if error.code() == Some("finality_above_schedule")
+                        && self.lock_retried_heights().pop_last().is_some() => {}
                 result => return result.context("the replay"),
             }
         }
+    }
+
+    fn lock_retried_heights(&self) -> MutexGuard<'_, BTreeSet<u64>> {
+        self.retried_heights.lock().expect("no holder panics")
     }
 
     /// Records `event` before its call, because any later call of the session may deliver it.
