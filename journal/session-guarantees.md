@@ -31,8 +31,18 @@ half a change, and an exception would leave one. So the state belongs to a worke
 Reads and publishes stay in the caller's thread, so nothing touches its buffer after an exception. Their socket is nonblocking, and checks the call every 50 ms. Ending a wait by `shutdown` from another
 thread would be immediate, but races with `close` for the descriptor. A socket's own timeout cannot be told from the `TimeoutError` of a SIGALRM handler.
 
-After a fork the session continues. Refusing that would be simpler, but breaks a pool of workers that inherits one. The child forgets the headers, verdicts and rosters that the relay had taken, because it would
-resend them without the parent's corrections.
+After a fork the session continues. Refusing that would be simpler, but breaks a pool of workers that inherits one. The child has a stale copy of the state, so the question is what it may send:
+
+| Option | Result |
+|---|---|
+| Everything, as in 0.5.0 | It undoes the parent's corrections at each new relay process |
+| Only what was pending at the fork | Built first, and wrong twice: a late child undoes corrections (bug 380), and its view lacks the roots (bug 381, 3 of 3 trials) |
+| Nothing, and every call goes to the parent | Not built: it needs a protocol between the processes, and ends with a parent that daemonizes |
+| Its own updates, after the parent's view, and the rest once the parent is gone | Chosen. 0 of 3 trials. A call of the child can wait for the parent's poll, up to 1 s |
+
+The parent holds one end of a socket pair, whose end of file tells the child that it is gone. A process ID cannot tell that: it may be a zombie's, or reused. Shared memory has the relay process that
+the parent has initialized, and a hash of the latest header, verdict and roster for each key, so that no process sends one that another has corrected. The table has 524,288 slots, and a collision forgets a correction.
+Several children of a parent that has exited each resend their copy, so one can precede another that has more roots.
 
 ## Cost
 

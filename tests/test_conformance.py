@@ -630,6 +630,7 @@ def test_replaced_update_is_not_confirmed_after_a_507(
         call
     ]
     has_request = threading.Event()
+    refusal = replace_response(relay.call("GET", "/v1/status"), 507, "storage_failed")
 
     def fail_writes_slowly(request: str, forward: Forward) -> Response:
         """The next call replaces the update while its request is in progress."""
@@ -637,7 +638,7 @@ def test_replaced_update_is_not_confirmed_after_a_507(
             return forward()
         has_request.set()
         time.sleep(0.05)
-        return replace_response(relay.call("GET", "/v1/status"), 507, "storage_failed")
+        return refusal
 
     def start_update(height: int) -> Future[Json]:
         if call == "post_verdict":
