@@ -30,7 +30,7 @@ impl BodyCache {
         self.index.lock().get_role() == Role::Archive
     }
 
-    /// Does no I/O. [`Self::write_archive_marker`] makes [`Role::Archive`] durable.
+    /// Does no I/O. `write_archive_marker` makes [`Role::Archive`] durable.
     pub fn set_role(&self, role: Role) {
         self.index.lock().set_role(role);
     }
