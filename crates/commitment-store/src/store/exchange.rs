@@ -45,6 +45,12 @@ impl CommitmentStore {
         self.send_request(now, peer);
     }
 
+    /// Permits several open requests to `peer`, whose `Hello` shows that it is not about to be refused.
+    pub fn record_hello(&mut self, now: Timestamp, peer: PeerKey) {
+        self.client.record_hello(peer);
+        self.send_request(now, peer);
+    }
+
     /// Both ends may have finalized a block, with different sides, while they were apart. Where this
     /// node has no entry, it fetches the proofs for its other peers.
     pub(super) fn compare_final_heights(&mut self, peer: PeerKey) {

@@ -49,6 +49,10 @@ impl SyncClient {
         self.sessions.insert(peer, Session::new(now, identity, state));
     }
 
+    pub fn record_hello(&mut self, peer: PeerKey) {
+        self.sessions.get_mut(peer).into_iter().for_each(|session| session.has_sent_hello = true);
+    }
+
     pub fn remove_peer(&mut self, peer: PeerKey) {
         self.sessions.remove(peer);
     }

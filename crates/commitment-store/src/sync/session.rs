@@ -64,6 +64,8 @@ pub(super) struct OpenRequest {
 #[derive(Debug)]
 pub(super) struct Session {
     pub identity: PublicKey,
+    /// Until its `Hello`, the peer gets one request for all heights.
+    pub has_sent_hello: bool,
     pub open_requests: VecDeque<OpenRequest>,
     pub repair: Repair,
     /// The least recently used one is first.
@@ -90,6 +92,7 @@ impl Session {
         }
         Self {
             identity,
+            has_sent_hello: false,
             open_requests: VecDeque::new(),
             repair: Default::default(),
             kinds,
@@ -137,7 +140,8 @@ impl Session {
         budget: ReadBudget,
         state: &mut SyncState,
     ) -> Option<&SyncRequest> {
-        if self.open_requests.len() >= SEGMENT_OPEN_REQUESTS_MAX {
+        let count_max = if self.has_sent_hello { SEGMENT_OPEN_REQUESTS_MAX } else { 1 };
+        if self.open_requests.len() >= count_max {
             return None;
         }
         if let Some(height) = state.chain.get_finalized_height() {
@@ -201,7 +205,7 @@ impl Session {
             });
         } else {
             // A producer's commitments in its future turns do not delay the past ones.
-            let header_height = state.chain.get_header_height();
+            let header_height = state.chain.get_header_height().filter(|_| self.has_sent_hello);
             ranges = Heights::ALL.split_at(header_height.unwrap_or(0)).collect();
         }
         let peer = &state.catch_up.tallies.get_peers()[&self.identity];

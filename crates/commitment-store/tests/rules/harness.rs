@@ -201,6 +201,7 @@ impl Network {
             ends.map(|(node, peer)| (node, peer, self.hosts[node].peers.insert(peer)))
         {
             self.call_store(node, |store, now| store.add_peer(now, key, get_identity(peer)));
+            self.call_store(node, |store, now| store.record_hello(now, key));
         }
     }
 

@@ -20,12 +20,13 @@ fn get_progress<R>(message: &Message<R>) -> Option<&Progress> {
 }
 
 impl<S: ChunkScheme> Node<S> {
-    fn receive_hello(&mut self, peer: PeerKey, hello: &Hello) {
+    fn receive_hello(&mut self, now: Timestamp, peer: PeerKey, hello: &Hello) {
         let extensions = self.topology.receive_hello(peer, hello, self.config.extensions);
         self.transfers.set_extensions(peer, extensions);
         if extensions.contains(Extensions::LOOKUP) {
             self.store.enable_lookups(peer, self.get_lookup_service(peer));
         }
+        self.store.record_hello(now, peer);
         if extensions.contains(Extensions::ROSTER)
             && self.peers.get_role(peer) != PeerRole::Upstream
         {
@@ -59,7 +60,7 @@ impl<S: ChunkScheme> Node<S> {
                 return self.peers.close_connection(peer, CloseReason::UnsupportedRelease);
             }
             Message::Hello(hello) => {
-                self.receive_hello(peer, &hello);
+                self.receive_hello(now, peer, &hello);
                 self.request_chain_update(peer);
                 Ok(FrameClass::Control)
             }
