@@ -73,6 +73,14 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [cpu-terms](cpu-terms.md), [cpu-roofline](cpu-roofline.md), [host-model](host-model.md) | Where a relay's CPU time goes, and how well the simulator predicts hosts |
 | [steal-time](steal-time.md) | The simulator's busy hosts: their calibration, the baseline on the large targets, and its speed |
 | [operator-trial](operator-trial.md) | Roster changes, a failover and a rolling upgrade, from the manual alone |
+| [witness-deletions](witness-deletions.md) | One function decides each deletion, and an archive keeps a reserve instead of evicting |
+| [session-guarantees](session-guarantees.md) | The relay names each witness and orders a session's requests |
+| [connection-binding](connection-binding.md) | A dialer checks first, and a listener requires its own dial hint |
+| [flood-cap](flood-cap.md) | One ledger for each identity, and why padding is still outside it |
+| [catch-up-votes](catch-up-votes.md) | Only chosen peers vote in catch-up, at a bounded cost |
+| [silent-holders](silent-holders.md) | What narrows a second signature or witness while the holders are silent |
+| [tip-detection](tip-detection.md) | The limits on future heights apply only at the chain's tip |
+| [policer-probe](policer-probe.md) | Each upload must confirm a policer's rate |
 
 ## Partly superseded
 

@@ -1,6 +1,6 @@
 # Bugs
 
-The [known issues](../../docs/known-issues.md) are those that are still open. Numbers 99 and 100 are unused.
+The [known issues](../../docs/known-issues.md) are those that are still open. Some numbers are unused.
 
 | Bug | What happened |
 |---|---|
@@ -294,3 +294,118 @@ The [known issues](../../docs/known-issues.md) are those that are still open. Nu
 | [290](bug-290-handshake-counts-against-reply.md) | A distant holder's handshake counted against its reply |
 | [291](bug-291-pinned-side-behind-sentries.md) | A pinned side does not pass sentries that have accepted the other one |
 | [292](bug-292-pin-waits-for-next-lookup.md) | A pin reached the sentry only with the next lookup |
+| [293](bug-293-lost-store-deletes-witnesses.md) | A lost store deleted intact witnesses |
+| [294](bug-294-read-error-deletes-file.md) | A read error deleted an intact file |
+| [295](bug-295-archive-evicts-at-start.md) | A new archive applied the default cap at its start |
+| [296](bug-296-archive-cannot-be-ended.md) | The manual's steps did not end an archive |
+| [297](bug-297-full-archive-evicts.md) | A full archive evicted for its store, publishes and replicas |
+| [298](bug-298-eviction-frees-nothing.md) | Eviction continued although it freed nothing |
+| [299](bug-299-restored-store-quarantined.md) | A restored backup of the store was set aside as damaged |
+| [300](bug-300-lost-files-count-as-stored.md) | Truncated and removed files counted as stored |
+| [301](bug-301-import-confirmed-then-deleted.md) | Confirmed imports were deleted |
+| [302](bug-302-import-delays-publish.md) | Imports delayed live publishes |
+| [303](bug-303-import-from-slow-disk.md) | Imports from a slow disk timed out |
+| [304](bug-304-sync-hangs-under-flock.md) | `sync` hung under a lock on its directory |
+| [305](bug-305-range-evicts-newer-witnesses.md) | A read of old blocks evicted newer witnesses |
+| [306](bug-306-false-refusals-of-imports.md) | Imports were refused in a full cache, or under a lowered limit |
+| [307](bug-307-released-reserve-is-taken.md) | Another program took the reserve of a signed publish |
+| [308](bug-308-no-eviction-for-an-inode.md) | The first publish after finality found no inode |
+| [309](bug-309-reader-outlives-stop.md) | Without a free descriptor, the reader of bodies outlived a stop |
+| [320](bug-320-archive-skips-final-blocks.md) | An archive skips final blocks, and reports none missing |
+| [321](bug-321-archive-defers-finality.md) | An archive confirms a finality that it lacks, or never replies |
+| [322](bug-322-archive-loses-turns.md) | An archive loses old turns, or refuses new ones |
+| [323](bug-323-header-of-read-is-evicted.md) | A full table of headers evicts the one that a read has just posted |
+| [324](bug-324-stored-witness-reads-pruned.md) | A stored witness reads `pruned` after a restart |
+| [325](bug-325-backfill-skips-attempts.md) | An archive postpones witnesses without an attempt |
+| [326](bug-326-archive-ignores-tombstones.md) | An archive without its store cannot recover old commitments |
+| [327](bug-327-view-applies-in-part.md) | `PUT /v1/chain` applies in part |
+| [328](bug-328-root-ignored-at-final-height.md) | A header's root is ignored at a final height |
+| [329](bug-329-restored-root-selects-side.md) | An outdated root in a restored store makes a second choice |
+| [330](bug-330-lagging-peer-replaces-header.md) | A lagging trusted peer replaces a header at its sentry |
+| [345](bug-345-unchosen-peers-hold-producer-back.md) | Peers that dial a producer hold its blocks back |
+| [346](bug-346-observers-fake-the-spread.md) | Offers of observers hide the chunks that a recipient drops |
+| [347](bug-347-majority-fakes-the-spread.md) | A majority of the recipients fakes the spread |
+| [348](bug-348-trickle-prevents-search.md) | A holder that trickles prevents the search for others |
+| [349](bug-349-indebted-holder-blocks-range.md) | A holder that rejects and offers again keeps a range waiting |
+| [350](bug-350-withdrawn-recipient-keeps-slot.md) | A recipient that withdraws keeps its slot |
+| [351](bug-351-false-round-trips-move-sample.md) | False round trips move a producer's sample |
+| [352](bug-352-dialers-use-up-search-budget.md) | Nodes that dial and then fail use up the dials for searches |
+| [360](bug-360-other-block-after-fork.md) | After `fork`, the Python client returned another block's bytes |
+| [361](bug-361-root-under-the-successor.md) | A read during a failover stored the replaced producer's root as the successor's |
+| [362](bug-362-unsigned-for-a-signed-block.md) | A session reported `signed: false` for a block that it had signed |
+| [363](bug-363-late-request-undid-a-correction.md) | An abandoned request undid its correction |
+| [364](bug-364-507-taken-for-success.md) | The Go and Python sessions took a 507 for success |
+| [365](bug-365-verdict-without-a-commitment.md) | A verdict without a commitment was dropped silently, or blocked `synchronize` for good |
+| [366](bug-366-finality-pruned-a-correction.md) | Finality pruned the pending correction of a verdict |
+| [367](bug-367-rust-dropped-pending-turns.md) | The Rust session dropped pending turns and finality |
+| [368](bug-368-rejected-update-not-reported.md) | `synchronize` succeeded although the relay had rejected a pending update |
+| [369](bug-369-synchronize-with-a-revoked-token.md) | `Synchronize` succeeded at a relay that refused the token |
+| [370](bug-370-long-header-list.md) | One long list of headers made every later call fail with 413 |
+| [371](bug-371-roster-version-across-epochs.md) | A higher epoch kept a wrong `roster_version` |
+| [372](bug-372-range-outside-the-session.md) | A range did not belong to its session |
+| [373](bug-373-calls-outlived-their-deadline.md) | Calls outlived their deadline and a rollback |
+| [374](bug-374-silent-host-delayed-a-session.md) | A reset host delayed a session by up to 11 s |
+| [375](bug-375-idle-rust-session-withheld-a-verdict.md) | An idle Rust session never sent a refused verdict again |
+| [376](bug-376-python-deadlocks.md) | A garbage collection or a signal handler deadlocked the Python client |
+| [377](bug-377-python-pinned-the-buffer.md) | A retried Python publish kept the caller's buffer exported |
+| [378](bug-378-final-roots-displaced-open-ones.md) | A long range displaced the roots of unfinalized blocks |
+| [379](bug-379-longest-wait-and-byte-order-mark.md) | Go's longest wait overflowed, and Rust kept a token's byte order mark |
+| [380](bug-380-forked-worker-undoes-correction.md) | A forked worker undid its parent's corrections |
+| [381](bug-381-forked-worker-sends-view-without-roots.md) | A forked worker gave an emptied relay the view without the roots |
+| [382](bug-382-replaced-update-confirmed.md) | A replaced update was confirmed although the relay had refused it |
+| [383](bug-383-python-connection-needs-thread.md) | A Python session failed when it could start no thread |
+| [384](bug-384-synchronize-reports-one-rejection.md) | `synchronize` reported only one of several rejected updates |
+| [385](bug-385-range-restores-pruned-header.md) | A resumed range restored a header whose correction was final |
+| [386](bug-386-python-read-without-wait-is-cut.md) | A Python read without a wait was cut after 0.5 s |
+| [390](bug-390-fragmented-votes-stall-event-loop.md) | Fragmented votes made each request stall the event loop |
+| [391](bug-391-dialers-vote-in-catch-up.md) | Any member could vote in catch-up by dialing, and its votes outlived its ban |
+| [392](bug-392-earlier-release-weakens-catch-up.md) | A holder of an earlier release did not prevent a second witness |
+| [393](bug-393-wrong-finality-stops-signing.md) | One wrong finality kept a restored producer from signing |
+| [394](bug-394-restored-network-waits-for-every-node.md) | A restored network waited for its last node |
+| [395](bug-395-restored-snapshot-signs-twice.md) | A restored snapshot signed twice |
+| [396](bug-396-wiped-node-accepts-second-witness.md) | A wiped node delivered a second witness while its holder was paused |
+| [410](bug-410-policed-rate-outlasts-loss.md) | A brief congestion or two slow receivers throttled a producer for 20 s |
+| [411](bug-411-doctor-skips-slow-uplink.md) | `doctor` sometimes skipped a slow uplink |
+| [412](bug-412-forwarded-dials.md) | A forwarded dial counted as the dialer's connection |
+| [413](bug-413-uncounted-session-bytes.md) | Mismatches, queries and probes read uncounted bytes |
+| [414](bug-414-handshake-flood-stalls-signer.md) | Replayed handshakes stalled the signer |
+| [415](bug-415-restored-record-without-birth-time.md) | A restored signing record passed for the original without birth times |
+| [416](bug-416-doctor-believes-members.md) | `doctor` believed one member, and overlooked refusals |
+| [417](bug-417-closed-pipe-hides-failure.md) | A closed pipe turned a failed command into a success |
+| [418](bug-418-killed-first-start-needs-import.md) | A kill during a key's first start needed an import |
+| [419](bug-419-failing-web3signer-is-ready.md) | A Web3Signer that could not sign looked healthy |
+| [420](bug-420-ordinary-keys-refused.md) | Ordinary key files and Web3Signer setups were refused |
+| [421](bug-421-root-leaves-unusable-files.md) | A command that root ran left files which the service could not open |
+| [422](bug-422-false-checks-and-warnings.md) | Four checks and warnings were false |
+| [430](bug-430-old-thread-outlives-directory-lock.md) | A stopped relay's thread deleted a witness that its successor had confirmed |
+| [431](bug-431-repeated-correction-not-durable.md) | The repeat of a failed header correction was confirmed without being durable |
+| [432](bug-432-proofs-stop-at-first-hop.md) | Proofs beyond a signer's burst were never forwarded |
+| [433](bug-433-crash-loses-equivocation-evidence.md) | A crash between two records lost the evidence of an equivocation |
+| [434](bug-434-stop-loses-signed-publish.md) | A stop left a publish signed, but neither announced nor stored |
+| [435](bug-435-stalled-disk-reported-ready.md) | A producer with a stalled disk was reported as ready |
+| [436](bug-436-hung-signing-record-not-reported.md) | A signing record whose file system hung had no warning |
+| [437](bug-437-abandoned-import-leaves-stall-warning.md) | The warning about a stalled disk outlived the stall |
+| [438](bug-438-token-file-blocks-shutdown.md) | A token file on a hung disk blocked every call of an embedded relay |
+| [439](bug-439-disk-read-without-timeout.md) | A read from a hung disk ignored its timeout |
+| [440](bug-440-hung-commit-delays-other-relay.md) | One relay's hung commit delayed the writes of another in its process |
+| [441](bug-441-signer-lookup-delays-stop.md) | A silent DNS server made `shutdown` fail |
+| [442](bug-442-stopping-relay-reported-ready.md) | A stopping relay was reported as ready |
+| [443](bug-443-abandoned-publish-signs-after-refusal.md) | A block was reported as unsigned while an abandoned publish could still sign it |
+| [444](bug-444-no-event-for-pruned-block.md) | Finality changed a block's state without an event |
+| [445](bug-445-lowered-limit-refuses-repeated-publish.md) | A lowered `max_witness_mib` refused the repeat of a signed publish |
+| [446](bug-446-readers-of-evicted-witness-hold-slots.md) | Read-only responses of an evicted witness kept all slots |
+| [447](bug-447-buffer-without-descriptor-not-retryable.md) | A lack of file descriptors made `POST /v1/buffers` a bad request |
+| [448](bug-448-publish-refused-at-flooded-height.md) | A producer's relay refused its publish at a height with many siblings |
+| [450](bug-450-sentry-admits-removed-node.md) | A sentry that gets only the schedule admitted a removed node |
+| [451](bug-451-event-replays-delay-validator.md) | Readers' event streams delayed the validator |
+| [452](bug-452-failed-roster-download-stalls.md) | A failed roster download excluded its source for 30 s |
+| [453](bug-453-reconnects-repeat-roster-pages.md) | Reconnects repeated roster pages for free |
+| [454](bug-454-unban-by-40-digits.md) | `peers unban` with 40 digits left the ban |
+| [455](bug-455-dropped-reads-were-free.md) | The reads that a connection's end dropped were free |
+| [456](bug-456-late-chunks-beyond-the-cap.md) | Late chunks of several witnesses exceeded the flood cap |
+| [470](bug-470-lowered-limit-hides-earlier-witness.md) | A lowered `max_witness_mib` hid earlier witnesses from a node that never had the old roster |
+| [471](bug-471-promoted-gateway-does-not-start.md) | A promoted gateway did not start after the loss of its store |
+| [472](bug-472-lagging-header-taken-for-tip.md) | A relay took a lagging validator's header for the tip |
+| [473](bug-473-outdated-pin-in-restored-store.md) | An outdated pin or root in a restored store made a second choice |
+| [474](bug-474-rollback-ends-forced-readiness.md) | A rollback ended `force-ready` |
+| [475](bug-475-restored-root-skips-catch-up.md) | A root in a restored store released a witness before the current view |
