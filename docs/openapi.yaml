@@ -939,7 +939,7 @@ components:
             required: [kind, subject, heights, cause, description]
             properties:
               kind: { enum: [producer, network, announcement, region, host] }
-              subject: { type: string, description: "A producer key for the first two kinds, else a member's identity or a region." }
+              subject: { type: string, description: "A producer key for the first two kinds, either that or a member's identity for announcement, a region, or a member's identity." }
               heights: { type: array, items: { $ref: "#/components/schemas/Unsigned" } }
               cause: { type: [string, "null"], description: What the late members most often waited for. }
               description: { type: string }
@@ -961,6 +961,7 @@ components:
               on_time_count: { $ref: "#/components/schemas/Unsigned" }
               late_count: { $ref: "#/components/schemas/Unsigned" }
               missing_count: { $ref: "#/components/schemas/Unsigned", description: Members that have answered and lack the witness. }
+              unknown_count: { $ref: "#/components/schemas/Unsigned", description: Members with is_unknown. The other counts and the times omit them. }
         regions:
           type: array
           items:
@@ -970,7 +971,8 @@ components:
               region: { type: string }
               member_count: { $ref: "#/components/schemas/Unsigned" }
               answered_count: { $ref: "#/components/schemas/Unsigned" }
-              median_us: { $ref: "#/components/schemas/OptionalUnsigned", description: Over all members and blocks. }
+              median_us: { $ref: "#/components/schemas/OptionalUnsigned", description: "Over all members and blocks, except the unknown deliveries." }
+              unknown_count: { $ref: "#/components/schemas/Unsigned" }
               on_time_count: { $ref: "#/components/schemas/Unsigned" }
         accusations:
           type: array
@@ -1022,6 +1024,7 @@ components:
                   cause_us: { $ref: "#/components/schemas/OptionalUnsigned" }
                   estimate_mbit: { $ref: "#/components/schemas/OptionalUnsigned", description: "The lowest estimate of the publisher's uplink, or of another member's downlink." }
                   is_published_here: { type: boolean }
+                  is_unknown: { type: boolean, description: "The member has lost its timeline, and may have been on time." }
                   first_copy_sent_us: { $ref: "#/components/schemas/OptionalUnsigned" }
     Timeline:
       description: A field that ends in _at is in microseconds since the Unix epoch, or null if the step has not happened.

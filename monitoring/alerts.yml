@@ -50,20 +50,30 @@ groups:
         annotations:
           summary: "A wait for a witness timed out at {{ $labels.instance }}."
 
+      # The counter misses an item that precedes a restart or the first scrape. Its id is durable.
       - alert: WitnessEquivocation
-        expr: increase(witness_relay_evidence_total{kind="equivocation"}[1h]) > 0
+        expr: >-
+          increase(witness_relay_evidence_total{kind="equivocation"}[1h]) > 0
+          or (witness_relay_evidence_last_id{kind="equivocation"} > 0
+            unless witness_relay_evidence_last_id <= max_over_time(witness_relay_evidence_last_id[1d] offset 1h))
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} has proof of an equivocation. Run `witness-relay evidence list`."
 
       - alert: WitnessInvalid
-        expr: increase(witness_relay_evidence_total{kind="invalid_witness"}[1h]) > 0
+        expr: >-
+          increase(witness_relay_evidence_total{kind="invalid_witness"}[1h]) > 0
+          or (witness_relay_evidence_last_id{kind="invalid_witness"} > 0
+            unless witness_relay_evidence_last_id <= max_over_time(witness_relay_evidence_last_id[1d] offset 1h))
         labels: { severity: warning }
         annotations:
           summary: "A signed witness failed execution at {{ $labels.instance }}."
 
       - alert: WitnessInvalidChunks
-        expr: increase(witness_relay_evidence_total{kind="invalid_chunk"}[1h]) > 0
+        expr: >-
+          increase(witness_relay_evidence_total{kind="invalid_chunk"}[1h]) > 0
+          or (witness_relay_evidence_last_id{kind="invalid_chunk"} > 0
+            unless witness_relay_evidence_last_id <= max_over_time(witness_relay_evidence_last_id[1d] offset 1h))
         labels: { severity: warning }
         annotations:
           summary: "A peer has sent invalid chunks to {{ $labels.instance }}. Run `witness-relay evidence list`."

@@ -68,6 +68,24 @@ tests:
           - { labels: '{alertname="WitnessRelayPublishUnreached", instance="faulty"}', value: 1 }
           - { labels: '{alertname="WitnessRelayStorageErrors", instance="faulty"}', value: 1 }
 
+  # The counter misses evidence that precedes a restart or the first scrape.
+  - interval: 10m
+    input_series:
+      - { series: 'witness_relay_evidence_last_id{instance="healthy", kind="equivocation"}', values: "0x12" }
+      - { series: 'witness_relay_evidence_last_id{instance="old", kind="equivocation"}', values: "0 7x4 stale _ 7x5" }
+      - { series: 'witness_relay_evidence_last_id{instance="restarted", kind="equivocation"}', values: "7x9 9x2" }
+      - { series: 'witness_relay_evidence_last_id{instance="new", kind="equivocation"}', values: "_x10 7x2" }
+      - { series: 'witness_relay_evidence_last_id{instance="restarted", kind="invalid_witness"}', values: "0x9 8x2" }
+      - { series: 'witness_relay_evidence_last_id{instance="restarted", kind="invalid_chunk"}', values: "0x9 10x2" }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 2h
+        exp_samples:
+          - { labels: '{alertname="WitnessEquivocation", instance="restarted"}', value: 1 }
+          - { labels: '{alertname="WitnessEquivocation", instance="new"}', value: 1 }
+          - { labels: '{alertname="WitnessInvalid", instance="restarted"}', value: 1 }
+          - { labels: '{alertname="WitnessInvalidChunks", instance="restarted"}', value: 1 }
+
   - interval: 1h
     input_series:
       - { series: 'witness_relay_banned_peers{instance="unbanned"}', values: "1x24 0 0" }

@@ -1,6 +1,7 @@
 //! Which producer may sign at each height.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -132,6 +133,17 @@ impl Schedule {
 
     pub fn get_last_height(&self) -> Option<u64> {
         self.turns.last().map(|turn| turn.last_height)
+    }
+
+    /// Returns the first heights from `height` on that have no producer, and precede a turn.
+    pub fn find_gap(&self, mut height: u64) -> Option<RangeInclusive<u64>> {
+        for turn in self.list_turns_from(height) {
+            if turn.first_height > height {
+                return Some(height..=turn.first_height - 1);
+            }
+            height = turn.last_height.checked_add(1)?;
+        }
+        None
     }
 
     pub fn find_turn(&self, height: u64) -> Option<&VersionedTurn> {

@@ -42,13 +42,14 @@ pub struct Finding {
 pub enum FindingKind {
     Producer,
     Network,
-    /// The subject claims to have had the announcement long before the block's `started_at`.
+    /// The subject claims to have had the announcement long before the block's `started_at`. Or the
+    /// subject is a producer, whose header the reporting relay had long before it.
     Announcement,
     Region,
     Host,
 }
 
-/// Times count from `started_at`. `None` is infinite.
+/// Times count from `started_at`, and omit the members of `unknown_count`. `None` is infinite.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BlockReport {
     pub height: u64,
@@ -67,6 +68,9 @@ pub struct BlockReport {
     pub late_count: usize,
     /// Members that have answered, and do not claim the witness.
     pub missing_count: usize,
+    /// Members whose delivery [is unknown](Delivery::is_unknown). No other count includes them.
+    #[serde(default)]
+    pub unknown_count: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -88,9 +92,11 @@ pub struct RegionReport {
     pub region: String,
     pub member_count: usize,
     pub answered_count: usize,
-    /// Over all members and blocks. `None` is infinite.
+    /// Over all members and blocks, except the unknown deliveries. `None` is infinite.
     pub median_us: Option<u64>,
     pub on_time_count: usize,
+    #[serde(default)]
+    pub unknown_count: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -170,4 +176,7 @@ pub struct Delivery {
     pub is_published_here: bool,
     /// When the publisher had sent every chunk once.
     pub first_copy_sent_us: Option<u64>,
+    /// The member has lost its timeline, by a restart or by expiry. It may have been on time.
+    #[serde(default)]
+    pub is_unknown: bool,
 }

@@ -40,6 +40,7 @@ pub use witness_commitment_store::{
     ScheduleError, ScheduleUpdate, StoreRecord, TombstoneBatch, Turn, Verdict, VerdictError,
     VersionedTurn, WaitingFor, WitnessState,
 };
+pub use witness_peers::AdvertisedAddress;
 pub use witness_peers::{
     BanError, CloseReason, PeerAddress, PeerRole, Roster, RosterError, RosterNode, StoredRosters,
     is_valid_address,

@@ -32,6 +32,8 @@ pub struct RecentBlock {
     pub witness_len: Option<u64>,
     /// When the announcement arrived, or else the header.
     pub seen_at: Timestamp,
+    /// When the header arrived.
+    pub header_at: Option<Timestamp>,
 }
 
 #[derive(Debug, Default)]
@@ -257,19 +259,26 @@ impl Timelines {
     }
 
     /// Returns the blocks that have a recent header or a timeline, in ascending order. At a height
-    /// with a header, it omits the blocks without one.
-    pub fn list_recent_blocks(&self) -> Vec<RecentBlock> {
+    /// with a header, it omits the blocks without one. A timeline for which `is_current` is false is
+    /// omitted, with the header of its producer.
+    pub fn list_recent_blocks(&self, is_current: impl Fn(&Timeline) -> bool) -> Vec<RecentBlock> {
         let describe_header = |&(Header { height, block_hash, producer }, seen_at): &_| {
             let id = BlockId { height, block_hash };
-            (id, RecentBlock { id, producer, witness_len: None, seen_at })
+            (id, RecentBlock { id, producer, witness_len: None, seen_at, header_at: Some(seen_at) })
         };
         let mut blocks: BTreeMap<_, _> = self.headers.iter().map(describe_header).collect();
         let header_heights: BTreeSet<_> = blocks.keys().map(|block| block.height).collect();
         for timeline in self.timelines.values() {
             let Timeline { height, block_hash, producer, announced_at: seen_at, .. } = *timeline;
             let (id, witness_len) = (BlockId { height, block_hash }, Some(timeline.witness_len));
-            if blocks.contains_key(&id) || !header_heights.contains(&height) {
-                blocks.insert(id, RecentBlock { id, producer, witness_len, seen_at });
+            let known = blocks.get(&id).filter(|block| block.producer == producer);
+            let header_at = known.and_then(|block| block.header_at);
+            if !is_current(timeline) {
+                if known.is_some() {
+                    blocks.remove(&id);
+                }
+            } else if known.is_some() || !header_heights.contains(&height) {
+                blocks.insert(id, RecentBlock { id, producer, witness_len, seen_at, header_at });
             }
         }
         blocks.into_values().collect()

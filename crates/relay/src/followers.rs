@@ -63,7 +63,8 @@ pub(crate) fn list_warnings(network: &NetworkConfig, node: &RelayNode) -> Vec<St
     if !network.upstream_peers.is_empty() && report.upstream_peer_count == 0 {
         warnings.push(
             "no upstream peer has admitted this gateway: each needs its identity in \
-             network.reserved_observers, and `witness-relay peers` shows the failed dials"
+             network.reserved_observers, and its own current identity and address in this relay's \
+             network.upstream_peers; `witness-relay peers` shows the failed dials"
                 .to_owned(),
         );
     }

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use prometheus::core::Collector;
 use prometheus::{
-    Gauge, Histogram, HistogramOpts, IntCounter, IntCounterVec, Opts, Registry, TextEncoder,
+    Gauge, Histogram, HistogramOpts, IntCounter, IntCounterVec, IntGaugeVec, Opts, Registry,
+    TextEncoder,
 };
 use witness_protocol::{Counters, Evidence, NodeStatus};
 
@@ -39,6 +40,7 @@ pub struct Metrics {
     pauses: IntCounter,
     storage_errors: IntCounter,
     evidence: IntCounterVec,
+    evidence_last_ids: IntGaugeVec,
     api_responses: IntCounterVec,
 }
 
@@ -73,7 +75,13 @@ impl Default for Metrics {
                 .const_label("commit", crate::COMMIT);
         register(&registry, Gauge::with_opts(build_info)).set(1.0);
         let evidence = labeled_counter("evidence_total", "Evidence items recorded.", &["kind"]);
+        let options = Opts::new(
+            "evidence_last_id",
+            "Id of the latest evidence item, also after a restart, or 0.",
+        );
+        let evidence_last_ids = register(&registry, IntGaugeVec::new(options, &["kind"]));
         for kind in EVIDENCE_KINDS {
+            evidence_last_ids.with_label_values(&[kind]);
             evidence.with_label_values(&[kind]);
         }
         Self {
@@ -112,6 +120,7 @@ impl Default for Metrics {
                 &["route", "status"],
             ),
             evidence,
+            evidence_last_ids,
             registry,
         }
     }
@@ -153,6 +162,18 @@ impl Metrics {
         self.evidence.with_label_values(&[evidence.offense.get_kind()]).inc();
     }
 
+    /// Items must come in the order of their ids.
+    pub fn record_evidence_id(&self, evidence: &Evidence) {
+        let gauge = self.evidence_last_ids.with_label_values(&[evidence.offense.get_kind()]);
+        gauge.set(evidence.id as i64);
+    }
+
+    /// Returns the highest id that [`Self::record_evidence_id`] has got, or 0.
+    pub fn get_last_evidence_id(&self) -> u64 {
+        let get_id = |kind| self.evidence_last_ids.with_label_values(&[kind]).get() as u64;
+        EVIDENCE_KINDS.into_iter().map(get_id).fold(0, u64::max)
+    }
+
     /// `route` must be the router's pattern (`/v1/timeline/{height}`), never a request's path.
     pub fn record_api_response(&self, route: &str, status: u16) {
         self.api_responses.with_label_values(&[route, &status.to_string()]).inc();
@@ -188,7 +209,7 @@ impl Snapshot {
             ("header_height", "Height of the latest new header.", status.header_height),
             ("tip_height", "Height of the chain, from headers or, after 10 s without one, from the latest live witness.", status.tip_height),
             ("finalized_height", "Finalized height.", status.finalized_height),
-            ("schedule_last_height", "Last height that the schedule covers.", status.schedule_last_height),
+            ("schedule_last_height", "Last height that the schedule covers without a gap above the tip.", status.schedule_last_height),
             ("roster_version", "Highest roster version.", status.roster_version),
             ("memory_cache_bytes", "Witness bytes in memory.", Some(status.memory_cache_bytes)),
             ("disk_cache_bytes", "Witness bytes on disk.", Some(self.disk_cache_bytes)),

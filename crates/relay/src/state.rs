@@ -64,18 +64,25 @@ impl RelayState {
 
     /// Returns the warnings about the configuration that depend on the latest roster.
     pub(crate) fn list_setting_warnings(&self) -> Vec<String> {
-        let (identity, has_producer_key, rosters) = self.engine.query_node(|node| {
+        let (identity, has_producer_key, rosters, advertised) = self.engine.query_node(|node| {
             let config = node.get_config();
             (
                 config.identity,
                 !config.producers.is_empty(),
                 [node.get_roster(), node.get_active_roster()].map(|it| it.cloned()),
+                node.get_advertised_address().cloned(),
             )
         });
         let (network, [latest_roster, active_roster]) =
             (&self.network_config, rosters.each_ref().map(Option::as_deref));
-        let settings =
-            NodeSettings { network, identity, has_producer_key, latest_roster, active_roster };
+        let settings = NodeSettings {
+            network,
+            identity,
+            has_producer_key,
+            latest_roster,
+            active_roster,
+            advertised: advertised.as_ref(),
+        };
         list_problems(settings.check_settings())
     }
 }

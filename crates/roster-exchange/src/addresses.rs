@@ -138,25 +138,34 @@ impl AddressBook {
         // After a lost disk, peers show that this node advertised the address for its present entry.
         let is_restored = self.advertised.as_ref().is_some_and(|advertised| {
             !overrides_entry(&advertised)
+                && !advertised.replaced_addresses.contains(&node.address)
                 && applied.is_some_and(|it| it.address == advertised.address)
         });
         let is_provisional = is_edited || self.is_provisional();
+        let rosters = peers.get_rosters();
+        let active_version = rosters.get_active().map(|roster| roster.version);
+        let listed_addresses: Vec<_> = (rosters.iter_rosters())
+            .filter(|roster| Some(roster.version) > active_version)
+            .filter_map(|roster| roster.find_node(&identity))
+            .chain([node])
+            .map(|node| node.address.clone())
+            .collect();
         if is_provisional || is_restored {
-            let rosters = peers.get_rosters();
-            let active_version = rosters.get_active().map(|roster| roster.version);
-            let listed_addresses = (rosters.iter_rosters())
-                .filter(|roster| Some(roster.version) > active_version)
-                .filter_map(|roster| roster.find_node(&identity))
-                .chain([node])
-                .map(|node| node.address.clone())
-                .collect();
             let advertised = advertised_address.map(|address| AdvertisedAddress {
                 address: address.to_owned(),
                 listed_addresses,
+                replaced_addresses: Vec::new(),
                 is_provisional,
             });
             self.has_unstored_changes |= advertised != self.advertised;
             self.advertised = advertised;
+        } else if let Some(advertised) = &mut self.advertised {
+            let is_overridden = !advertised.listed_addresses.contains(&node.address);
+            let is_replaced = |it: &mut String| is_overridden || !listed_addresses.contains(it);
+            for address in advertised.listed_addresses.extract_if(.., is_replaced) {
+                advertised.replaced_addresses.push(address);
+                self.has_unstored_changes = true;
+            }
         }
         let address = self
             .advertised

@@ -34,7 +34,29 @@ impl<S: ChunkScheme> Node<S> {
 
     /// Lists the blocks whose announcements or headers have arrived recently, in ascending order.
     pub fn list_recent_blocks(&self) -> Vec<RecentBlock> {
-        self.timelines.list_recent_blocks()
+        self.timelines.list_recent_blocks(|timeline| self.is_timeline_current(timeline))
+    }
+
+    /// Returns false if the schedule or the block's header names another producer than `timeline`.
+    pub fn is_timeline_current(&self, timeline: &Timeline) -> bool {
+        let Timeline { height, block_hash, producer, .. } = *timeline;
+        let mut headers = self.store.list_headers(height).take_while(|it| it.height == height);
+        self.get_schedule().get_producer(height).is_none_or(|it| it == producer)
+            && headers.all(|it| it.block_hash != block_hash || it.producer == producer)
+    }
+
+    /// Returns a header at the latest header's height, if the schedule has a producer there that no
+    /// header names.
+    pub fn find_unscheduled_header(&self) -> Option<Header> {
+        let height = self.store.get_header_height()?;
+        let producer = self.get_schedule().get_producer(height)?;
+        let list_headers = || self.store.list_headers(height).take_while(|it| it.height == height);
+        list_headers().next().filter(|_| list_headers().all(|it| it.producer != producer))
+    }
+
+    /// Returns the stored state of this node's `advertised_address`.
+    pub fn get_advertised_address(&self) -> Option<&AdvertisedAddress> {
+        self.peers.get_rosters().get_stored_addresses()?.advertised.as_ref()
     }
 
     /// Returns true for a standalone node that expects no peer.

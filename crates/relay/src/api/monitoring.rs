@@ -16,7 +16,8 @@ use witness_protocol::{BlockId, Evidence, NodeStatus, PeerInfo, PublishError, Wa
 use super::extract::{Path, Query};
 use super::signing_status::find_record_refusal;
 use super::warnings::{
-    describe_invalid_finality, find_own_height, find_unsignable_height, list_warnings,
+    describe_invalid_finality, find_own_height, find_schedule_gap, find_unsignable_height,
+    list_warnings,
 };
 use super::{Api, ApiError, ApiState, Cause, run_blocking};
 use crate::driver_handle::Command;
@@ -111,18 +112,34 @@ pub(super) async fn get_readiness(State(api): ApiState) -> Result<Json<Value>, A
     check_readiness(&api, &status, refusal.as_deref()).map(|()| Json(json!({ "ready": true })))
 }
 
+/// Reads the evidence that is newer than the previous scrape's, which at first is all that is stored.
+fn update_evidence_ids(api: &Api) {
+    let metrics = &api.relay.metrics;
+    let mut after_id = metrics.get_last_evidence_id();
+    while let items @ [.., last] =
+        &api.relay.engine.query_node(|node| node.list_evidence(after_id, EVIDENCE_PER_PAGE_MAX))[..]
+    {
+        items.iter().for_each(|item| metrics.record_evidence_id(item));
+        after_id = last.id;
+    }
+}
+
 pub(super) async fn get_metrics(State(api): ApiState) -> impl IntoResponse {
     let (status, counters) =
         api.relay.engine.query_node(|node| (get_node_status(&api, node), node.get_counters()));
     let refusal = find_next_refusal(&api, &status).await;
     let cache = &api.relay.body_queue.cache;
+    let gap = api.relay.engine.query_node(|node| find_schedule_gap(node, &status));
+    let schedule_last_height =
+        gap.map_or(status.schedule_last_height, |gap| gap.start().checked_sub(1));
+    update_evidence_ids(&api);
     let snapshot = Snapshot {
         is_ready: check_readiness(&api, &status, refusal.as_deref()).is_ok(),
         warning_count: list_warnings(&api, &status, refusal).len(),
         disk_cache_bytes: cache.get_used_bytes(),
         disk_available_bytes: *api.disk_available_bytes.lock(),
         ban_count: api.relay.engine.query_node(|node| node.get_bans().len()),
-        status,
+        status: NodeStatus { schedule_last_height, ..status },
         counters,
     };
     ([(CONTENT_TYPE, METRICS_CONTENT_TYPE)], api.relay.metrics.encode(&snapshot))

@@ -1,5 +1,7 @@
 //! The warnings of `GET /v1/status`.
 
+use std::ops::RangeInclusive;
+
 use witness_client::types::{Hash, PublicKey};
 use witness_protocol::limits::COMMITMENTS_MAX;
 use witness_protocol::{BlockId, ChainError, NodeStatus, PublishError, RosterReport, WaitingFor};
@@ -35,6 +37,18 @@ pub(super) fn find_unsignable_height(node: &RelayNode, status: &NodeStatus) -> O
     let (height, _, is_next) = find_own_height(node, status)?;
     let block = BlockId { height, block_hash: Hash([0; 32]) };
     matches!(node.check_publish(block), Err(PublishError::NotReady)).then_some((height, is_next))
+}
+
+/// Returns the first gap in the schedule above the tip, or between any two turns without a tip.
+pub(super) fn find_schedule_gap(
+    node: &RelayNode,
+    status: &NodeStatus,
+) -> Option<RangeInclusive<u64>> {
+    let schedule = node.get_schedule();
+    schedule.find_gap(match status.tip_height {
+        Some(tip_height) => tip_height.checked_add(1)?,
+        None => schedule.get_turns().first()?.first_height,
+    })
 }
 
 pub(super) fn list_warnings(
@@ -119,6 +133,21 @@ fn list_chain_warnings(node: &RelayNode, status: &NodeStatus) -> Vec<String> {
         };
         let peer = node.get_label(identity);
         format!("the chain view of the trusted peer {peer} is refused: {error}{advice}")
+    }));
+    warnings.extend(find_schedule_gap(node, status).map(|gap| {
+        format!(
+            "the schedule has no producer for heights {} to {}, so their witnesses are neither \
+             delivered nor forwarded: send those turns with PUT /v1/schedule",
+            gap.start(),
+            gap.end()
+        )
+    }));
+    warnings.extend(node.find_unscheduled_header().map(|header| {
+        format!(
+            "the header at height {} names producer {}, and the schedule another, so its witness is \
+             not delivered: send the current turns with PUT /v1/schedule, or the current header",
+            header.height, header.producer
+        )
     }));
     warnings.extend(describe_invalid_finality(status));
     if let Some((header_height, finalized_height)) =

@@ -1,6 +1,7 @@
 //! `network report`: whether the whole roster held the recent blocks within the deadline.
 
 use std::collections::BTreeMap;
+use std::convert::identity;
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -95,8 +96,13 @@ pub(super) fn list_summary_lines(report: &NetworkReport) -> Vec<String> {
         format_identity(report, report.reported_by),
         humantime::format_rfc3339_seconds(created_at),
     )];
-    let count_blocks =
-        |count_min| report.blocks.iter().filter(|it| it.on_time_count >= count_min).count();
+    let count_blocks = |member_count: usize, get_count_min: fn(usize) -> usize| {
+        let is_reached = |block: &&BlockReport| {
+            let count_min = get_count_min(member_count.saturating_sub(block.unknown_count));
+            block.on_time_count >= count_min.max(1)
+        };
+        report.blocks.iter().filter(is_reached).count()
+    };
     if report.blocks.is_empty() {
         lines.push(
             "This relay has no timeline of a block in this range whose deadline has passed."
@@ -107,14 +113,23 @@ pub(super) fn list_summary_lines(report: &NetworkReport) -> Vec<String> {
     let mut line = format!(
         "Within {}, {} of {} reached two thirds of the roster, and {} reached every member.",
         format_milliseconds(Some(report.deadline_us)),
-        count_blocks((2 * member_count).div_ceil(3)),
+        count_blocks(member_count, |count| (2 * count).div_ceil(3)),
         format_count(report.blocks.len(), "block"),
-        count_blocks(member_count),
+        count_blocks(member_count, identity),
     );
     if answered_count < member_count {
-        line += &format!(" {} reached every member that answered.", count_blocks(answered_count));
+        line += &format!(
+            " {} reached every member that answered.",
+            count_blocks(answered_count, identity)
+        );
     }
     lines.push(line);
+    if let Some(count @ 1..) = report.blocks.iter().map(|block| block.unknown_count).max() {
+        lines.push(format!(
+            "The figures omit up to {} without a timeline, as after a restart (unknown).",
+            format_count(count, "member")
+        ));
+    }
     lines
 }
 
@@ -148,10 +163,20 @@ pub(super) fn format_time(time: Option<MeasuredTime>) -> String {
     })
 }
 
-pub(super) const BLOCK_COLUMNS: [&str; 9] =
-    ["height", "producer", "size", "2/3", "last", "on time", "late", "missing", "slowest holder"];
+pub(super) const BLOCK_COLUMNS: [&str; 10] = [
+    "height",
+    "producer",
+    "size",
+    "2/3",
+    "last",
+    "on time",
+    "late",
+    "missing",
+    "unknown",
+    "slowest holder",
+];
 
-pub(super) fn list_block_rows(report: &NetworkReport) -> Vec<[String; 9]> {
+pub(super) fn list_block_rows(report: &NetworkReport) -> Vec<[String; 10]> {
     let format_slowest = |slowest: SlowestMember| {
         format!(
             "{}, {}",
@@ -160,15 +185,17 @@ pub(super) fn list_block_rows(report: &NetworkReport) -> Vec<[String; 9]> {
         )
     };
     let format_row = |block: &BlockReport| {
+        let is_known = block.unknown_count < report.members.len();
         [
             block.height.to_string(),
             format!("{:.16}", block.producer),
             format_optional(block.witness_len.map(format_bytes)),
-            format_time(block.two_thirds),
-            format_time(block.last),
+            format_optional(is_known.then(|| format_time(block.two_thirds))),
+            format_optional(is_known.then(|| format_time(block.last))),
             block.on_time_count.to_string(),
             block.late_count.to_string(),
             block.missing_count.to_string(),
+            block.unknown_count.to_string(),
             format_optional(block.slowest.map(format_slowest)),
         ]
     };
@@ -182,7 +209,8 @@ pub(super) fn list_region_rows(report: &NetworkReport) -> Vec<[String; 5]> {
     let mut regions: Vec<_> = report.regions.iter().collect();
     regions.sort_by_key(|region| std::cmp::Reverse(region.median_us.unwrap_or(u64::MAX)));
     let format_row = |region: &RegionReport| {
-        let sample_count = region.member_count * report.blocks.len();
+        let sample_count =
+            (region.member_count * report.blocks.len()).saturating_sub(region.unknown_count);
         [
             region.region.clone(),
             region.member_count.to_string(),

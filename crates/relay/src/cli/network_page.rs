@@ -110,8 +110,9 @@ fn render_spread_chart(report: &NetworkReport) -> String {
         create_time_axis(report),
         Axis::new("% of the roster that held the witness", 100.0),
     );
-    let get_percent = |count: usize| 100.0 * count as f64 / report.members.len() as f64;
-    for block_index in 0..report.blocks.len() {
+    for (block_index, block) in report.blocks.iter().enumerate() {
+        let known_count = report.members.len().saturating_sub(block.unknown_count).max(1);
+        let get_percent = |count: usize| 100.0 * count as f64 / known_count as f64;
         let mut times_us: Vec<_> =
             report.members.iter().filter_map(|it| it.find_completion_us(block_index)).collect();
         times_us.sort_unstable();
@@ -135,7 +136,12 @@ fn list_member_rows(report: &NetworkReport) -> Vec<[String; 8]> {
     let get_time_us = |delivery: &Delivery| delivery.completed_us.unwrap_or(u64::MAX);
     let describe_member = |member: &MemberReport| {
         let answer = member.answer.as_ref()?;
-        let worst = answer.deliveries.iter().zip(&report.blocks).max_by_key(|it| get_time_us(it.0));
+        let worst = answer
+            .deliveries
+            .iter()
+            .zip(&report.blocks)
+            .filter(|it| !it.0.is_unknown)
+            .max_by_key(|it| get_time_us(it.0));
         let uncertainty_ms = answer.clock_uncertainty_us.div_ceil(1000);
         let row = [
             member.format_label(),

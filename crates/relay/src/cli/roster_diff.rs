@@ -57,9 +57,18 @@ pub fn format_diff(previous: &Roster, next: &Roster) -> String {
     if next.version > previous.version && previous.effective_height >= next.effective_height.max(1)
     {
         lines.push(format!(
-            "This cancels version {} if that is pending, and otherwise takes effect at once.",
+            "This replaces version {} if that is pending, and keeps the pending changes that no line \
+             above reverts. A diff against the active roster lists them.",
             previous.version
         ));
+        if next.effective_height < previous.effective_height {
+            lines.push(format!(
+                "Those changes then apply earlier: from height {} instead of {}.",
+                next.effective_height, previous.effective_height
+            ));
+        }
+        lines
+            .push(format!("If version {} is active, this takes effect at once.", previous.version));
     }
     Vec::from_iter(lines.iter().map(|line| line.replace(is_layout_control, "?"))).join("\n")
 }

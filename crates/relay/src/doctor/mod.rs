@@ -160,6 +160,7 @@ impl<'a> Doctor<'a> {
             has_producer_key: !self.files.producer_keys.is_empty() || self.config.signer.is_some(),
             latest_roster: self.latest_roster.as_deref(),
             active_roster: self.stored_rosters.get_active().map(Arc::as_ref),
+            advertised: self.stored_rosters.get_addresses().and_then(|it| it.advertised.as_ref()),
         }
     }
 

@@ -7,6 +7,7 @@ use super::Outcome::*;
 use super::{Check, Finding};
 use crate::cgroups::{list_cgroup_directories, read_cpu_quota, read_memory_limit_bytes};
 use crate::config::Config;
+use crate::keys::KeyFile;
 
 /// One for the event loop, and one for the API, the disk and the kernel's packet processing.
 const CORE_COUNT_MIN: u32 = 2;
@@ -56,9 +57,24 @@ fn check_cpu(config: &Config) -> Result<(super::Outcome, String)> {
     })
 }
 
+/// Returns the memory that a command needs to decrypt the keys of `config`, one after the other.
+fn get_decryption_mib(config: &Config) -> u64 {
+    let get_mib = |path: &std::path::PathBuf| match KeyFile::read(path) {
+        Ok(KeyFile::Encrypted(keystore)) => keystore.get_decryption_bytes() >> 20,
+        _ => 0,
+    };
+    config
+        .producer_key_files
+        .iter()
+        .chain([&config.identity_key_file])
+        .map(get_mib)
+        .fold(0, u64::max)
+}
+
 fn check_memory(config: &Config) -> Result<(super::Outcome, String)> {
     let cache_mib = u64::from(config.storage.memory_cache_mib);
     let required_mib = cache_mib + MEMORY_OVERHEAD_MIB;
+    let peak_mib = required_mib + get_decryption_mib(config);
     let directories = list_cgroup_directories("memory")?;
     let limits = directories.iter().filter_map(|directory| read_memory_limit_bytes(directory));
     let limit_mib = limits.fold(Meminfo::current()?.mem_total, u64::min) >> 20;
@@ -68,10 +84,17 @@ fn check_memory(config: &Config) -> Result<(super::Outcome, String)> {
              the relay needs {required_mib}: raise the limit, or lower that setting"
         );
         (Failed, message)
+    } else if limit_mib < peak_mib {
+        let message = format!(
+            "the memory limit is {limit_mib} MiB, and the relay needs {peak_mib} while `config check`, \
+             `doctor` or a key command decrypts its key: raise the limit, or lower \
+             storage.memory_cache_mib"
+        );
+        (Warning, message)
     } else {
         let shared_mib = config.api.shared_buffers_mib;
         let message = format!(
-            "the limit is {limit_mib} MiB; the relay needs {required_mib}, and up to {shared_mib} \
+            "the limit is {limit_mib} MiB; the relay needs {peak_mib}, and up to {shared_mib} \
              more if clients use shared buffers"
         );
         (Passed, message)

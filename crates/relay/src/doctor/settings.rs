@@ -7,8 +7,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use witness_commitment::PublicKey;
-use witness_protocol::Roster;
 use witness_protocol::limits::{DEFAULT_DEADLINE_MS, DEFAULT_UPLINK_MBIT, UPLINK_MBIT_MAX};
+use witness_protocol::{AdvertisedAddress, Roster};
 use witness_transport::{Endpoint, check_file_limit};
 
 use super::Outcome::*;
@@ -32,6 +32,8 @@ pub(crate) struct NodeSettings<'a> {
     pub(crate) latest_roster: Option<&'a Roster>,
     /// `latest_roster` may still be pending.
     pub(crate) active_roster: Option<&'a Roster>,
+    /// The stored state of `network.advertised_address`.
+    pub(crate) advertised: Option<&'a AdvertisedAddress>,
 }
 
 impl<'a> NodeSettings<'a> {
@@ -83,8 +85,10 @@ impl<'a> NodeSettings<'a> {
     /// Checks that the listener takes the address that peers dial, unless NAT can explain the difference.
     fn check_listener(&self) -> Option<String> {
         let listed = &self.latest_roster?.find_node(&self.identity)?.address;
-        let dialed = self.network.advertised_address.as_ref().map_or(&**listed, |it| it.as_str());
-        let dialed: SocketAddr = dialed.parse().ok()?;
+        let setting = self.network.advertised_address.as_ref().map(|it| it.as_str());
+        let is_effective =
+            |it: &&str| self.advertised.is_none_or(|own| !own.is_overridden(it, listed));
+        let dialed: SocketAddr = setting.filter(is_effective).unwrap_or(listed).parse().ok()?;
         let listener: SocketAddr = self.network.listen_address.as_ref()?.as_str().parse().ok()?;
         let wildcard = if dialed.is_ipv4() { "0.0.0.0" } else { "[::]" };
         let has_other_family = listener.is_ipv4() != dialed.is_ipv4();

@@ -180,6 +180,14 @@ impl Keystore {
         Ok(key)
     }
 
+    /// Returns the memory that a decryption allocates.
+    pub(crate) fn get_decryption_bytes(&self) -> u64 {
+        match &self.0.crypto.kdf {
+            Kdf::Scrypt { cost, .. } => 128 * u64::from(cost.r) * (cost.n + u64::from(cost.p)),
+            Kdf::Pbkdf2 { .. } => 0,
+        }
+    }
+
     /// Returns the public key or address that the file states, which only a decryption verifies.
     pub fn get_stated_key(&self) -> Option<PublicKey> {
         self.0.ed25519_public_key.or(self.0.address)

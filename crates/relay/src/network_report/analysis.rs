@@ -102,7 +102,7 @@ pub(super) fn analyze_survey(survey: &Survey) -> NetworkReport {
         accusations: list_accusations(survey),
         members,
     };
-    report.findings = list_findings(&report, &survey.roster);
+    report.findings = list_findings(&report, &survey.roster, &survey.blocks);
     report
 }
 
@@ -138,7 +138,9 @@ fn describe_block(survey: &Survey, block: &RecentBlock, start: Interval) -> Bloc
     let times: Vec<_> = completions.iter().map(|(time, _)| *time).collect();
     let slowest = (completions.iter().max())
         .map(|&(time, identity)| SlowestMember { identity, time: time.measure_from(start) });
-    let member_count = survey.answers.len();
+    let unknown_count =
+        iter_summaries(survey).filter(|it| find_unknown_cause(it, block, start).is_some()).count();
+    let member_count = survey.answers.len() - unknown_count;
     let on_time_count =
         times.iter().filter(|it| it.measure_from(start).time_us <= survey.deadline_us).count();
     BlockReport {
@@ -147,13 +149,35 @@ fn describe_block(survey: &Survey, block: &RecentBlock, start: Interval) -> Bloc
         producer: block.producer,
         witness_len: block.witness_len,
         started_at: start.estimate,
-        two_thirds: Interval::select_rank(&times, (2 * member_count).div_ceil(3) - 1)
+        two_thirds: Interval::select_rank(&times, (2 * member_count).div_ceil(3).saturating_sub(1))
             .map(|time| time.measure_from(start)),
         last: slowest.filter(|_| times.len() == member_count).map(|member| member.time),
         slowest,
         on_time_count,
         late_count: times.len() - on_time_count,
-        missing_count: iter_summaries(survey).count() - times.len(),
+        missing_count: iter_summaries(survey).count() - times.len() - unknown_count,
+        unknown_count,
+    }
+}
+
+fn has_restarted(member: &TimedSummary, start: Interval) -> bool {
+    Interval::from_claim(member, member.summary.started_at).estimate > start.estimate
+}
+
+/// Returns why `member` cannot know whether it held the witness of `block` in time.
+fn find_unknown_cause(
+    member: &TimedSummary,
+    block: &RecentBlock,
+    start: Interval,
+) -> Option<&'static str> {
+    match member.summary.first_height {
+        _ if find_claim(member, block).is_some() => None,
+        _ if has_restarted(member, start) => Some("restart"),
+        // Nobody is known to have had a timeline of a block without an announcement.
+        Some(height) if height > block.id.height && block.witness_len.is_some() => {
+            Some("no_record")
+        }
+        _ => None,
     }
 }
 
@@ -193,18 +217,13 @@ fn describe_delivery(member: &TimedSummary, block: &RecentBlock, start: Interval
     let get_offset_us =
         |time| Interval::from_claim(member, time).estimate as i64 - start.estimate as i64;
     let get_duration_us = |time| get_offset_us(time).max(0) as u64;
-    let restart_us = Some(get_duration_us(member.summary.started_at)).filter(|us| *us > 0);
     let Some(claim) = find_claim(member, block) else {
-        let cause = match member.summary.first_height {
-            _ if restart_us.is_some() => "restart",
-            Some(first_height) if first_height > block.id.height => "no_record",
-            _ => "announcement",
-        };
-        return Delivery { cause: Some(cause.to_owned()), ..Delivery::default() };
+        let unknown_cause = find_unknown_cause(member, block, start);
+        let cause = Some(unknown_cause.unwrap_or("announcement").to_owned());
+        return Delivery { cause, is_unknown: unknown_cause.is_some(), ..Delivery::default() };
     };
-    let announcement_us = get_duration_us(claim.announced_at);
-    let first_wait =
-        restart_us.map_or(("announcement", announcement_us), |_| ("restart", announcement_us));
+    let first_cause = if has_restarted(member, start) { "restart" } else { "announcement" };
+    let first_wait = (first_cause, get_duration_us(claim.announced_at));
     let waits = claim.waits.iter().map(|wait| (wait.cause.as_str(), wait.duration_us));
     // The time that the host withholds also appears as a wait for the event loop or the announcement.
     let wait = (waits.chain([first_wait])).filter(|(_, wait_us)| *wait_us > 0).max_by_key(
@@ -218,6 +237,7 @@ fn describe_delivery(member: &TimedSummary, block: &RecentBlock, start: Interval
         estimate_mbit: Some(claim.estimate_mbit).filter(|mbit| *mbit > 0),
         is_published_here: claim.is_published_here,
         first_copy_sent_us: claim.first_copy_sent_at.map(get_duration_us),
+        is_unknown: false,
     }
 }
 
@@ -231,11 +251,16 @@ fn list_regions(survey: &Survey, members: &[MemberReport]) -> Vec<RegionReport> 
             })
             .collect();
         times_us.sort_unstable();
+        let answers = members.iter().filter_map(|member| member.answer.as_ref());
+        let unknown_count =
+            answers.flat_map(|it| &it.deliveries).filter(|it| it.is_unknown).count();
+        let sample_count = members.len() * survey.blocks.len() - unknown_count;
         RegionReport {
             region: region.clone(),
             member_count: members.len(),
             answered_count: members.iter().filter(|member| member.answer.is_some()).count(),
-            median_us: times_us.get(members.len() * survey.blocks.len() / 2).copied(),
+            median_us: times_us.get(sample_count / 2).copied(),
+            unknown_count,
             on_time_count: times_us.partition_point(|time_us| *time_us <= survey.deadline_us),
         }
     };

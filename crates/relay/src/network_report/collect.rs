@@ -102,7 +102,8 @@ pub(crate) async fn create_report(
     let block_ids: Arc<[_]> = blocks.iter().map(|block| block.id).collect();
     let own_summary = create_own_summary(relay, api, &block_ids);
     let offset_us = clock.measure_wall_offset_us();
-    blocks.iter_mut().for_each(|it| it.seen_at = it.seen_at.saturating_add_signed(offset_us));
+    (blocks.iter_mut().flat_map(|it| it.header_at.iter_mut().chain([&mut it.seen_at])))
+        .for_each(|time| *time = time.saturating_add_signed(offset_us));
     let created_at = own_summary.replied_at;
     let answers = query_members(relay, &roster, &chain_id, block_ids, own_summary).await;
     let survey = Survey { chain_id, created_at, roster, own_index, deadline_us, blocks, answers };

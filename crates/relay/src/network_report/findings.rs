@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use witness_client::network_report::*;
 use witness_commitment::PublicKey;
-use witness_protocol::Roster;
+use witness_protocol::{RecentBlock, Roster};
 
 use super::{format_count, format_milliseconds};
 use crate::delay_cause::explain_cause;
@@ -32,12 +32,17 @@ impl Sample<'_> {
 fn iter_samples(report: &NetworkReport, block_index: usize) -> impl Iterator<Item = Sample<'_>> {
     let block = &report.blocks[block_index];
     (report.members.iter()).filter_map(move |member| {
-        Some(Sample { block, member, delivery: member.find_delivery(block_index)? })
+        let delivery = member.find_delivery(block_index).filter(|it| !it.is_unknown)?;
+        Some(Sample { block, member, delivery })
     })
 }
 
 /// Returns the findings by kind, and within a kind those with the most late deliveries first.
-pub(super) fn list_findings<'a>(report: &'a NetworkReport, roster: &Roster) -> Vec<Finding> {
+pub(super) fn list_findings<'a>(
+    report: &'a NetworkReport,
+    roster: &Roster,
+    recent_blocks: &[RecentBlock],
+) -> Vec<Finding> {
     let is_late = |sample: &Sample| sample.get_time_us() > report.deadline_us;
     // One member alone is a slow host, whatever it claims.
     let is_majority_late = |samples: &[Sample]| {
@@ -80,8 +85,38 @@ pub(super) fn list_findings<'a>(report: &'a NetworkReport, roster: &Roster) -> V
     let describe = |(key, samples): (_, Vec<_>)| describe_group(report, roster, key, &samples);
     let mut findings: Vec<_> = groups.into_iter().map(describe).collect();
     findings.extend(report.members.iter().filter_map(|it| find_late_announcements(report, it)));
+    findings.extend(list_announcements_after_headers(report, recent_blocks));
     findings.sort_by_key(|finding| finding.kind);
     findings
+}
+
+/// No member sees the outage of a private producer, but the reporting relay has the block's header
+/// meanwhile. Lists each producer whose blocks miss the deadline if the times count from the header.
+fn list_announcements_after_headers(
+    report: &NetworkReport,
+    recent_blocks: &[RecentBlock],
+) -> Vec<Finding> {
+    let mut delays = BTreeMap::<_, (Vec<_>, u64)>::new();
+    for (block, recent_block) in report.blocks.iter().zip(recent_blocks) {
+        let delay_us = recent_block.header_at.map_or(0, |it| block.started_at.saturating_sub(it));
+        let spread_us = block.two_thirds.map_or(0, |it| it.time_us);
+        if delay_us > report.deadline_us / 10 && delay_us + spread_us > report.deadline_us {
+            let (heights, longest_us) = delays.entry(block.producer).or_default();
+            heights.push(block.height);
+            *longest_us = delay_us.max(*longest_us);
+        }
+    }
+    let describe = |(producer, (heights, longest_us)): (PublicKey, (Vec<_>, _))| {
+        let description = format!(
+            "Late announcement: {} of producer {producer:.16} reached the roster up to {} after this \
+             relay had the header. The times do not include that.",
+            format_count(heights.len(), "block"),
+            format_milliseconds(Some(longest_us)),
+        );
+        let (kind, subject) = (FindingKind::Announcement, producer.to_string());
+        Finding { kind, subject, heights, cause: None, description }
+    };
+    delays.into_iter().map(describe).collect()
 }
 
 /// A publisher or its sentry that is cut off announces late. Only it can know that, so its claim moves no time.
@@ -197,7 +232,6 @@ fn describe_wait(pronoun: &str, samples: &[Sample], is_upload: bool) -> Option<S
     let explanation = match cause {
         "announcement" => "no peer had announced the witness".to_owned(),
         "restart" => "the relay started after the publish".to_owned(),
-        "no_record" => "the timeline has expired".to_owned(),
         _ => explain_cause(cause, is_upload, &format!("{} Mbit/s", estimate_mbit.unwrap_or(0))),
     };
     let duration = select_median(deliveries.filter_map(|it| it.cause_us))

@@ -64,6 +64,7 @@ fn create_survey(member_count: u8) -> Survey {
             producer: PRODUCER,
             witness_len: Some(1),
             seen_at: PUBLISHED_AT,
+            header_at: None,
         }],
         answers: (0..member_count).map(create_answer).collect(),
     }
@@ -115,6 +116,23 @@ fn counts_a_member_without_the_witness_or_an_answer_as_infinite() {
     assert_eq!(report.blocks[0].two_thirds, None);
     let medians_us: Vec<_> = report.regions.iter().map(|region| region.median_us).collect();
     assert_eq!(medians_us, [Some(560_000), Some(570_000), None]);
+}
+
+#[test]
+fn omits_members_without_a_timeline_after_a_restart_from_the_figures() {
+    let mut survey = create_survey(6);
+    for index in [2, 4, 5] {
+        let summary = get_summary(&mut survey, index);
+        (summary.blocks, summary.started_at) = (Vec::new(), summary.replied_at);
+    }
+    let report = analyze_survey(&survey);
+    let block = &report.blocks[0];
+    assert_eq!((block.on_time_count, block.missing_count, block.unknown_count), (3, 0, 3));
+    assert_eq!([block.two_thirds, block.last].map(|it| it.unwrap().time_us), [510_000, 530_000]);
+    let regions: Vec<_> =
+        report.regions.iter().map(|it| (it.median_us, it.unknown_count)).collect();
+    assert_eq!(regions, [(Some(530_000), 0), (Some(510_000), 1), (None, 2)]);
+    assert_eq!(report.findings, []);
 }
 
 #[test]

@@ -83,6 +83,7 @@ pub(crate) fn create_own_summary(
         let bodies = api.list_timelines(block.height).into_iter();
         // After an equivocation, a block can have two.
         (bodies.filter(|body| body.timeline.block_hash == block.block_hash))
+            .filter(|body| relay.engine.query_node(|node| node.is_timeline_current(&body.timeline)))
             .min_by_key(|body| body.timeline.completed_at.unwrap_or(Timestamp::MAX))
     };
     let bodies: Vec<_> =

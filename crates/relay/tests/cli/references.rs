@@ -116,3 +116,19 @@ fn metrics_reference_is_current() {
     items.sort();
     check_reference("monitoring.md", &format!("\n{}", items.concat()));
 }
+
+#[test]
+fn identity_rotation_names_each_setting_with_an_identity() {
+    let manual = include_str!("../../../../docs/operation.md");
+    let (_, text) = manual.split_once("**Identity.**").unwrap();
+    let (paragraph, _) = text.split_once("\n- ").unwrap();
+    let settings: Vec<_> = (include_str!("../../src/cli/config_template.toml").lines())
+        .filter_map(|line| line.strip_prefix("# ")?.split_once(" = "))
+        .filter(|(_, value)| value.contains("IDENTITY"))
+        .collect();
+    assert!(!settings.is_empty());
+    for (name, _) in settings {
+        let is_named = ['`', '.'].iter().any(|it| paragraph.contains(&format!("{it}{name}`")));
+        assert!(is_named, "the identity rotation omits {name}");
+    }
+}

@@ -114,8 +114,18 @@ fn signer_is_told_of_a_new_order_a_cancellation_and_stale_signatures() {
     roster.signatures[0].signer = PublicKey([7; 32]);
     fs::write(directory.path().join("next.toml"), serde_json::to_string(&roster).unwrap()).unwrap();
     let output = run_command(&directory, &format!("{SIGN} {DRAFT} --output signed.toml"));
-    for expected in ["deadline_ms unset -> 900", "order", "cancels version 4", "0707 is removed"] {
+    let replacement = "replaces version 4 if that is pending, and keeps the pending changes";
+    for expected in ["deadline_ms unset -> 900", "order", replacement, "0707 is removed"] {
         assert!(output.contains(expected), "{output}");
     }
     assert_eq!(read_roster(&directory, "signed.toml").signatures.len(), 1);
+}
+
+#[test]
+fn signer_is_told_that_pending_changes_apply_earlier() {
+    let directory = create_directory();
+    run_command(&directory, &format!("roster remove {DRAFT} n3 --effective-height 10"));
+    let output = run_command(&directory, &format!("{SIGN} {DRAFT} --output signed.toml"));
+    assert!(output.contains("apply earlier: from height 10 instead of 50"), "{output}");
+    assert!(!output.contains("cancels"), "{output}");
 }

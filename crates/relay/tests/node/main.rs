@@ -53,3 +53,4 @@ mod storage;
 mod store_formats;
 mod support;
 mod waits;
+mod warnings;

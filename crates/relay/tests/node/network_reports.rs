@@ -73,7 +73,9 @@ async fn names_paused_and_restarted_members_and_counts_a_stopped_one_as_infinite
     network[4].send_signal(Signal::STOP);
     let block = Block::generate(1, 1 << 20);
     deliver_block(&network.nodes[..4], &block).await;
-    network[5].kill().await;
+    network[5].assert_delivers(&block).await;
+    network[5].wait_for_body_file(&block).await;
+    network[5].stop().await;
 
     let report = create_report(&network[1]).await;
     let [answered, unreachable] = [MemberStatus::Answered, MemberStatus::Unreachable];
@@ -87,13 +89,52 @@ async fn names_paused_and_restarted_members_and_counts_a_stopped_one_as_infinite
     network[4].assert_delivers(&block).await;
     network[5].start_ready().await;
     let report = create_report(&network[1]).await;
-    for (index, expected) in [(4, "pause"), (5, "restart")] {
+    for (index, expected) in [(4, Some("pause")), (5, None)] {
         let subject = network[index].identity.to_string();
         let finding = report.findings.iter().find(|it| it.subject == subject);
         let cause = finding.and_then(|it| it.cause.as_deref());
-        assert_eq!(cause, Some(expected), "{:?}", report.findings);
+        assert_eq!(cause, expected, "{:?}", report.findings);
     }
+    let delivery = report.members[5].find_delivery(0).unwrap();
+    assert_eq!(delivery.cause.as_deref(), Some("restart"));
+    let block = &report.blocks[0];
+    assert_eq!((block.on_time_count + block.late_count, block.missing_count), (5, 0));
+    assert!(block.last.is_some());
     network.assert_no_blame().await;
+}
+
+#[tokio::test]
+async fn does_not_count_the_witness_of_a_replaced_producer() {
+    let mut network = Network::create_managed(3, &["eu"]);
+    network.start_all().await;
+    let (block, abandoned_block) = (Block::generate(1, 1000), Block::generate(2, 1000));
+    deliver_block(&network.nodes, &block).await;
+    deliver_block(&network.nodes, &abandoned_block).await;
+    let (mut schedule, mut header) = (build_schedule(), block.get_header());
+    header.producer = witness_commitment::PublicKey([7; 32]);
+    (schedule.version, schedule.turns[0].producer) = (2, header.producer);
+    for node in &network.nodes {
+        node.client.put_schedule(&schedule).await.unwrap();
+        node.client.post_headers(&[header]).await.unwrap();
+    }
+    let report = network[1].client.create_network_report(10, Some(2)).await.unwrap();
+    let [row] = &report.blocks[..] else { panic!("{:?}", report.blocks) };
+    assert_eq!((row.producer, row.two_thirds, row.missing_count), (header.producer, None, 3));
+    assert_eq!(report.findings[0].subject, header.producer.to_string());
+}
+
+#[tokio::test]
+async fn names_a_producer_whose_announcement_came_long_after_the_header() {
+    let mut network = Network::create_managed(3, &["eu"]);
+    network.start_all().await;
+    let block = Block::generate(1, 1000);
+    network[1].post_header(&block).await;
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    deliver_block(&network.nodes, &block).await;
+    let findings = create_report(&network[1]).await.findings;
+    let producer = get_producer_key().get_public_key().to_string();
+    let expected = (FindingKind::Announcement, &producer, &vec![1]);
+    assert!(findings.iter().any(|it| (it.kind, &it.subject, &it.heights) == expected));
 }
 
 /// Answers the queries for `node` with false claims, which `signing_key` signs.

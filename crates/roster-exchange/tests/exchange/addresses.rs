@@ -105,3 +105,23 @@ fn new_advertised_address_overrides_a_roster_that_the_node_has_yet_to_download()
     network.restart_host(1, 2, Some("advertised.test:1"));
     expect_address(&mut network, "later.test:1");
 }
+
+#[test]
+fn overridden_advertised_address_does_not_return_with_the_original_entry() {
+    for should_restart in [false, true] {
+        let mut network = Network::start_line(2);
+        network.restart_host(1, 2, Some("advertised.test:1"));
+        network.run_for(2 * SECOND_US);
+        for (version, address) in [(2, "listed.test:1"), (3, &get_address(1))] {
+            let mut roster = build_roster(version, 2, &[]);
+            roster.nodes[1].address = address.to_owned();
+            (0..2).for_each(|index| network.apply_roster(index, roster.clone()));
+            network.run_for(2 * SECOND_US);
+            if should_restart {
+                network.restart_host(1, 2, Some("advertised.test:1"));
+                network.run_for(2 * SECOND_US);
+            }
+            assert_eq!(network.get_host(0).peers.find_address(&get_identity(1)), Some(address));
+        }
+    }
+}
