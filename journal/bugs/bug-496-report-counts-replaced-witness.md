@@ -8,6 +8,9 @@
 
 **Fix.** A timeline counts only if neither the schedule nor the header names another producer, at the reporting relay and at each member.
 
-**Cost.** A summary names no producer. So a member on 0.5.0, or one that has neither the failover nor the new header, still claims the replaced witness.
+**Cost.** None.
+
+**Open.** A summary names no producer. So a member on 0.5.0, or one that has neither the failover nor the new header, still claims the replaced witness.
 
 **Test.** `does_not_count_the_witness_of_a_replaced_producer` in `crates/relay/tests/node/network_reports.rs`.
+`does_not_count_a_replaced_witness_at_a_member_that_has_missed_the_failover` is an expected failure.

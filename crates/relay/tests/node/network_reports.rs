@@ -105,6 +105,18 @@ async fn names_paused_and_restarted_members_and_counts_a_stopped_one_as_infinite
 
 #[tokio::test]
 async fn does_not_count_the_witness_of_a_replaced_producer() {
+    check_report_after_failover(3).await;
+}
+
+/// A summary names no producer (bug 496).
+#[tokio::test]
+#[should_panic(expected = "the members that claim the replaced witness: 1")]
+async fn does_not_count_a_replaced_witness_at_a_member_that_has_missed_the_failover() {
+    check_report_after_failover(2).await;
+}
+
+/// The first `informed_count` of three members get the failover and its header.
+async fn check_report_after_failover(informed_count: usize) {
     let mut network = Network::create_managed(3, &["eu"]);
     network.start_all().await;
     let (block, abandoned_block) = (Block::generate(1, 1000), Block::generate(2, 1000));
@@ -113,12 +125,14 @@ async fn does_not_count_the_witness_of_a_replaced_producer() {
     let (mut schedule, mut header) = (build_schedule(), block.get_header());
     header.producer = witness_commitment::PublicKey([7; 32]);
     (schedule.version, schedule.turns[0].producer) = (2, header.producer);
-    for node in &network.nodes {
+    for node in &network.nodes[..informed_count] {
         node.client.put_schedule(&schedule).await.unwrap();
         node.client.post_headers(&[header]).await.unwrap();
     }
     let report = network[1].client.create_network_report(10, Some(2)).await.unwrap();
     let [row] = &report.blocks[..] else { panic!("{:?}", report.blocks) };
+    let claim_count = row.on_time_count + row.late_count;
+    assert!(claim_count == 0, "the members that claim the replaced witness: {claim_count}");
     assert_eq!((row.producer, row.two_thirds, row.missing_count), (header.producer, None, 3));
     assert_eq!(report.findings[0].subject, header.producer.to_string());
 }
