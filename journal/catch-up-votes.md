@@ -73,3 +73,9 @@ The delays of bugs 43, 237, 247, 259 and 263 stay. Three ways to end them were c
 - **Readiness after 10 s, with the heights still awaited.** `/readyz` would stay 503, because the lowest open height is the last one paged. A start would also delete the bodies whose commitments only that peer has.
 - **A limit on the pages of a dialer.** That cuts off an honest holder, which is bug 237's wrong answer again.
 - **No wait for a private peer above the highest header.** A restored snapshot would then sign beside a holder that connects in time.
+
+## One request until the `Hello`
+
+Deleting the old catch-up also let a node send its batch of requests before the peer's `Hello`. `hosts/1000/mesh-faults` then had one read at 1,528 ms, in the block after its restarts (simulated; found by bisection).
+The order of 0.5.0 is back, because a peer that is about to be refused should not get a batch. That block then takes 1,424, and the worst one 1,489. This is no gain of margin:
+[that scenario moves by 50 ms with any change](backlog-beside-live-blocks.md#what-is-left).
