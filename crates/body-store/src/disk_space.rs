@@ -8,6 +8,8 @@ const HEADROOM_BYTES_MAX: u64 = 256 << 20;
 #[derive(Clone, Copy)]
 pub(crate) struct DiskSpace {
     pub available_bytes: u64,
+    /// Includes the blocks that are reserved for root.
+    pub free_bytes: u64,
     pub headroom_bytes: u64,
 }
 
@@ -23,6 +25,7 @@ pub(crate) fn measure_space(directory: &Path) -> Option<DiskSpace> {
     let to_bytes = |block_count: u64| block_count.saturating_mul(stats.f_frsize);
     Some(DiskSpace {
         available_bytes: to_bytes(stats.f_bavail),
+        free_bytes: to_bytes(stats.f_bfree),
         headroom_bytes: compute_headroom_bytes(to_bytes(stats.f_blocks)),
     })
 }
@@ -43,14 +46,33 @@ pub(crate) fn has_gained_space(
 ) -> Option<bool> {
     let previous =
         previous_space.filter(|it| it.available_bytes < write_len + it.headroom_bytes)?;
-    // The file system may compress, and other programs write too.
-    let expected_bytes = previous.available_bytes + evicted_bytes / 8;
-    let has_gained =
-        || measure_space(directory).is_some_and(|it| it.available_bytes > expected_bytes);
+    // The file system may compress, and other programs write too. `available_bytes` stays 0 until the
+    // blocks that are reserved for root are free.
+    let expected_bytes = previous.free_bytes + evicted_bytes / 8;
+    let has_gained = || measure_space(directory).is_some_and(|it| it.free_bytes > expected_bytes);
     Some(
         has_gained() || {
             sync_file_system(directory);
             has_gained()
         },
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn gain_within_the_blocks_reserved_for_root_counts() {
+        let build_space = |free_bytes| {
+            Some(DiskSpace { available_bytes: 0, free_bytes, headroom_bytes: 1 << 20 })
+        };
+        let directory = tempfile::tempdir().unwrap();
+        for (free_bytes, expected) in [(4096, false), (8192, true)] {
+            let measure = |_: &Path| build_space(free_bytes);
+            let has_gained =
+                has_gained_space(build_space(4096), 0, 4096, directory.path(), measure);
+            assert_eq!(has_gained, Some(expected));
+        }
+    }
 }

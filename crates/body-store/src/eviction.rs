@@ -15,7 +15,7 @@ use witness_os::files::is_out_of_space;
 use crate::body_index::{Entry, Index, get_disk_len};
 use crate::deletion::Permit;
 use crate::disk_space::{compute_headroom_bytes, has_gained_space, sync_file_system};
-use crate::{BodyCache, BodyQueue, DeletionReason, Role};
+use crate::{BodyCache, BodyQueue, BodySource, DeletionReason, Role};
 
 /// The cap of a cache that has no other limit, and is no archive.
 pub const DEFAULT_DISK_CACHE_MIB: u32 = 16384;
@@ -67,6 +67,8 @@ pub(crate) enum CacheError {
     PinnedBodies,
     #[error("the archive fills the disk or storage.disk_cache_mib, and evicts nothing: add space")]
     FullArchive,
+    #[error("the disk cache is full, and evicts nothing until the relay has caught up")]
+    UnknownRole,
 }
 
 impl BodyCache {
@@ -117,8 +119,8 @@ impl BodyCache {
         is_later_next && (exceeds_cap || lacks_space())
     }
 
-    /// Evicts for `disk_cache_mib` and `body_count_limit`. An own body is admitted beyond both, and so is
-    /// any while the role is unknown.
+    /// Evicts for `disk_cache_mib` and `body_count_limit`. An own body is admitted beyond both:
+    /// [`Self::check_own_cap`] has preceded its reservation.
     pub(crate) fn evict_for_cap(
         &self,
         new_entry: &Entry,
@@ -137,11 +139,42 @@ impl BodyCache {
                 || (index.count_evictable() >= self.body_count_limit
                     && evicted.len() < COUNT_EVICTIONS_MAX)
         });
-        match self.index.lock().get_role() {
-            _ if new_entry.is_own || has_room.get() => Ok(()),
-            Role::Unknown => Ok(()),
-            Role::Cache => Err(io::Error::other(CacheError::PinnedBodies)),
-            Role::Archive => Err(io::Error::other(CacheError::FullArchive)),
+        let index = self.index.lock();
+        let exceeds_count =
+            index.count_evictable() >= self.body_count_limit && index.get_entry(id).is_none();
+        match index.get_role() {
+            _ if new_entry.is_own => Ok(()),
+            Role::Unknown if !has_room.get() || exceeds_count => {
+                Err(io::Error::other(CacheError::UnknownRole))
+            }
+            Role::Cache if !has_room.get() => Err(io::Error::other(CacheError::PinnedBodies)),
+            Role::Archive if !has_room.get() => Err(io::Error::other(CacheError::FullArchive)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails if a new own body would keep exceeding `cap_bytes` once it is final, because the role permits
+    /// no eviction. A relay whose role is unknown may exceed it by the bodies that are pinned now.
+    pub(crate) fn check_own_cap(
+        index: &Index,
+        cap_bytes: u64,
+        commitment: &Commitment,
+        source: BodySource,
+    ) -> Result<(), CacheError> {
+        let id = commitment.compute_id();
+        let used_bytes = index.get_total_bytes() + index.sum_unwritten_bytes(None);
+        match index.get_role() {
+            _ if index.get_entry(id).is_some() || index.is_reserved(id) => Ok(()),
+            Role::Archive if used_bytes + get_disk_len(commitment.witness_len) > cap_bytes => {
+                Err(CacheError::FullArchive)
+            }
+            Role::Unknown
+                if source == BodySource::Peers
+                    && used_bytes - index.get_pinned_bytes() > cap_bytes =>
+            {
+                Err(CacheError::UnknownRole)
+            }
+            _ => Ok(()),
         }
     }
 

@@ -1,6 +1,7 @@
 //! What a directory of bodies contains, for a caller that has no [`crate::BodyCache`] open.
 
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use crate::body_index::{Entry, read_entries};
@@ -49,11 +50,16 @@ pub fn list_evictable_files(
 }
 
 /// Deletes `files` of `directory` until `target_bytes` are gone, and returns their size. Returns 0 after
-/// the first file if its deletion has freed no space, as under a snapshot.
+/// the first file with blocks if its deletion has freed no space, as under a snapshot.
 pub fn evict_files(directory: &Path, files: Vec<EvictableFile>, target_bytes: u64) -> u64 {
     let (mut space, mut evicted_bytes) = (measure_space(directory), 0);
     for file in files {
+        // A power loss can leave an empty file.
+        let is_empty = file.path.metadata().is_ok_and(|it| it.blocks() == 0);
         file.permit.delete_file(directory);
+        if is_empty && !file.path.exists() {
+            continue;
+        }
         evicted_bytes += if file.path.exists() { 0 } else { file.disk_len };
         if has_gained_space(space.take(), 0, evicted_bytes, directory, measure_space) == Some(false)
         {

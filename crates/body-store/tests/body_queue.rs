@@ -198,7 +198,10 @@ impl Store {
     fn assert_serves(&self, body: &Body) {
         for chunk in &body.chunks {
             self.queue.queue_read(body.id, chunk.get_index());
-            self.wait_for_report(Report::Loaded(body.id.height, Some(chunk.to_raw())));
+            // A repair may report once more that `body` is stored.
+            let report = std::iter::repeat_with(|| self.reports.recv_timeout(TIMEOUT).unwrap())
+                .find(|report| *report != Report::Stored(body.id.height));
+            assert_eq!(report, Some(Report::Loaded(body.id.height, Some(chunk.to_raw()))));
         }
     }
 
@@ -348,7 +351,9 @@ fn full_archive_evicts_nothing_also_once_the_core_no_longer_calls_it_one() {
     store.receive_body(&bodies[2]);
     store.assert_reports([Report::StorageError, Report::Lost(3)]);
     assert!(store.queue.get_error().unwrap().contains("the archive fills"));
-    store.publish_body(&Body::build(4, OWN_KEY)).unwrap();
+    let error = store.publish_body(&Body::build(4, OWN_KEY)).unwrap_err();
+    assert!(error.contains("the archive fills") && store.queue.lacks_space_for_publish(4));
+    store.assert_reports([Report::StorageError]);
     for reason in
         [DeletionReason::OverCap, DeletionReason::Expired, DeletionReason::CommitmentRemoved]
     {
@@ -363,9 +368,11 @@ fn full_archive_evicts_nothing_also_once_the_core_no_longer_calls_it_one() {
 fn applies_the_cap_only_once_the_relay_is_known_to_be_no_archive() {
     for (role, expected_count) in [(Role::Archive, 3), (Role::Cache, 2)] {
         let root = tempfile::tempdir().unwrap();
-        let store = Store::open_as(root.path(), Role::Unknown, LIMITS);
+        let store = Store::open_as(root.path(), Role::Unknown, CacheLimits::default());
         (1..=3).for_each(|height| store.receive_body(&Body::build(height, OTHER_KEY)));
         store.assert_reports((1..=3).map(Report::Stored));
+        drop(store);
+        let store = Store::open_as(root.path(), Role::Unknown, LIMITS);
         store.core.lock().role = role;
         store.queue.request_file_check();
         match role {
@@ -504,4 +511,31 @@ fn concurrent_writes_into_a_full_cache_all_find_room() {
             });
         }
     });
+}
+
+#[test]
+fn unknown_role_refuses_a_body_beyond_the_cap_until_it_may_evict() {
+    let root = tempfile::tempdir().unwrap();
+    let store = Store::open_as(root.path(), Role::Unknown, LIMITS);
+    let bodies = [1, 2, 3].map(|height| Body::build(height, OTHER_KEY));
+    store.core.lock().announcements.insert(bodies[2].id, bodies[2].announcement);
+    store.core.lock().memory_cache.insert(bodies[2].id, bodies[2].chunks.clone());
+    bodies.iter().for_each(|body| store.receive_body(body));
+    store.assert_reports([1, 2].map(Report::Stored));
+    store.assert_reports([Report::StorageError, Report::Lost(3)]);
+    store.core.lock().role = Role::Cache;
+    store.wait_for_report(Report::Lost(1));
+    store.assert_reports([Report::Stored(3)]);
+}
+
+#[test]
+fn unknown_role_refuses_a_replica_once_final_bodies_exceed_the_cap() {
+    let root = tempfile::tempdir().unwrap();
+    let store = Store::open_as(root.path(), Role::Unknown, LIMITS);
+    for height in 1..=3 {
+        store.store_cached_body(&Body::build(height, OWN_KEY));
+        store.core.lock().finalized_height = Some(height);
+    }
+    let commitment = Body::build(4, OWN_KEY).announcement.commitment;
+    assert!(store.queue.reserve_space(&commitment, BodySource::Peers).is_err());
 }

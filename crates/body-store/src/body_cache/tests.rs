@@ -128,6 +128,7 @@ fn evicts_one_body_per_write_if_removed_files_are_freed_late() {
             let free_count = TOTAL_BLOCK_COUNT - probed_count.load(Ordering::Relaxed);
             Some(DiskSpace {
                 available_bytes: free_count * BLOCK_BYTES,
+                free_bytes: free_count * BLOCK_BYTES,
                 headroom_bytes: 10 * BLOCK_BYTES,
             })
         }),
@@ -151,7 +152,7 @@ fn assumes_room_on_a_file_system_that_reports_no_size() {
     let directory = tempfile::tempdir().unwrap();
     let cache = BodyCache { measure_space: Box::new(|_| None), ..open_cache(directory.path()) };
     let commitment = Commitment { witness_len: 60 << 20, ..build_body(3).0 };
-    assert!(cache.reserve_space(&commitment, drop).is_ok());
+    assert!(cache.reserve_space(&commitment, BodySource::Publish, drop).is_ok());
     (1..=2).for_each(|height| assert!(store_body(&cache, height, false).is_empty()));
 }
 
@@ -166,7 +167,8 @@ fn reserve_has_the_size_of_the_largest_own_body_or_of_the_pinned_ones() {
     assert_eq!(update_reserve(), 0);
     let witness_len = 1_000_000;
     let commitments = [1, 2, 3, 4].map(|it| Commitment { witness_len, ..build_body(it).0 });
-    let reservations = commitments.map(|it| cache.reserve_space(&it, drop).unwrap());
+    let reservations =
+        commitments.map(|it| cache.reserve_space(&it, BodySource::Publish, drop).unwrap());
     assert_eq!(update_reserve(), 4);
     drop(reservations);
     assert_eq!(update_reserve(), 1);
@@ -179,4 +181,15 @@ fn reserve_has_the_size_of_the_largest_own_body_or_of_the_pinned_ones() {
     assert_eq!(update_reserve(), 4);
     cache.advance_finality(Some(2));
     assert_eq!(update_reserve(), 1);
+}
+
+#[test]
+fn unknown_role_admits_no_body_beyond_the_count_limit() {
+    let directory = tempfile::tempdir().unwrap();
+    let cache = BodyCache::open(directory.path(), CacheLimits::default(), Role::Unknown).unwrap();
+    let cache = BodyCache { body_count_limit: 2, ..cache };
+    let results = [1, 2, 3].map(build_body).map(|(commitment, chunks)| {
+        cache.store_body(&commitment, &chunks, None, false, BodySource::Peers, drop).is_ok()
+    });
+    assert_eq!(results, [true, true, false]);
 }

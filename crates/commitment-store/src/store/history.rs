@@ -88,6 +88,12 @@ impl CommitmentStore {
         candidates.map(|key| key.get_block()).collect()
     }
 
+    /// Returns true if the scheduled producer is known to have signed a block at `height`.
+    pub fn has_signed_block(&self, height: u64) -> bool {
+        let keys = self.list_known_keys(Heights::from_height(height));
+        keys.iter().any(|key| self.chain.is_scheduled(key) && self.has_signature(key))
+    }
+
     pub(super) fn is_excess_sibling(&self, key: &CommitmentKey) -> bool {
         self.has_unconfirmed_siblings(key, ARCHIVED_SIBLINGS_MAX + 1)
     }

@@ -253,6 +253,8 @@ fn archive_that_has_missed_a_rollback_fetches_the_new_branch() {
     network.advance_time(15_000);
     assert!(network.hosts[2].stored_bodies.contains_key(&block.get_commitment_id()));
     assert_eq!(network.get_state(2, &block), WitnessState::AwaitingHeader);
+    // An archive keeps a final header and its witness through a rollback.
+    assert_eq!(network.get_state(2, &abandoned), WitnessState::Available);
     assert_eq!(network.get_node(2).get_chain_view().finalized_height, Some(1));
 }
 
@@ -323,4 +325,15 @@ fn stored_copies_of_later_blocks_leave_memory_for_the_first_block_of_a_range() {
         network.advance_time(10);
     }
     assert_eq!(read_range(&mut network, 1, &blocks, 1000), blocks.len());
+}
+
+#[test]
+fn header_without_a_commitment_below_the_oldest_block_is_one_missing_witness() {
+    let (mut network, block) = (start_with_archive(), Block::new(PRODUCER, 50, KIB));
+    network.publish_block(&block);
+    network.advance_time(1500);
+    (0..3).for_each(|node| finalize_height(&mut network, node, 50));
+    network.submit_header(2, &Block::new(PRODUCER, 1, KIB));
+    network.advance_time(10_000);
+    assert_eq!(network.get_node(2).describe_history().missing_witness_count, Some(1));
 }

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use tokio::sync::OwnedMutexGuard;
 use witness_client::types::{ChainBody, ChainRequest, FinalizedBody, RosterResult, ScheduleBody};
 use witness_protocol::{
-    ChainView, PostedHeader, Roster, RosterError, ScheduleUpdate, VersionedTurn,
+    ChainView, PostedHeader, Roster, RosterError, ScheduleUpdate, Timestamp, VersionedTurn,
 };
 
 use super::extract::{JsonBody, NoFields, Query, parse_json};
@@ -53,6 +53,9 @@ impl Api {
                 node.get_chain_view().check_epoch(update.epoch)?;
             }
             for header in &headers {
+                self.apply_pending_headers(node, now, header.height, u64::MAX);
+            }
+            for header in &headers {
                 self.header_corrections.record_header(node, header);
             }
             node.update_chain_with_headers(now, update, headers)
@@ -61,8 +64,8 @@ impl Api {
         Ok(not_applied)
     }
 
-    /// Like [`Self::merge_view`], which comes first. Most of a long list of headers follows in batches, and
-    /// then, without `view_lock`, the rest of a long rise of finality. Returns when all is on disk.
+    /// Like [`Self::merge_view`], which comes first. Most of a long list of headers follows in batches, without
+    /// `view_lock`, and then the rest of a long rise of finality. Returns when all is on disk.
     async fn update_chain(
         &self,
         view_guard: OwnedMutexGuard<()>,
@@ -87,8 +90,14 @@ impl Api {
             }
         }
         let not_applied = self.merge_view(&update, headers, may_raise_epoch)?;
-        self.add_headers(update.epoch, &later_headers).await?;
+        let first_sequence = self.pending_headers.insert_headers(update.epoch, &later_headers);
         drop(view_guard);
+        let apply_header = |node: &mut RelayNode, now, index: usize| {
+            let sequence = first_sequence + index as u64;
+            self.apply_pending_headers(node, now, later_headers[index].height, sequence)
+        };
+        let result = self.run_header_batches(update.epoch, later_headers.len(), apply_header).await;
+        result.inspect_err(|_| self.pending_headers.discard_epoch(update.epoch))?;
         while update.finalized_height != finality.finalized_height {
             // The last step reports the error.
             _ = self.sync_records().await;
@@ -143,8 +152,45 @@ impl Api {
         epoch: u64,
         headers: &[PostedHeader],
     ) -> Result<bool, ApiError> {
+        let apply_header = |node: &mut RelayNode, now, index: usize| {
+            self.apply_pending_headers(node, now, headers[index].height, u64::MAX)
+                | self.apply_header(node, now, headers[index])
+        };
+        self.run_header_batches(epoch, headers.len(), apply_header).await
+    }
+
+    /// Returns true if `header` is a correction.
+    fn apply_header(&self, node: &mut RelayNode, now: Timestamp, header: PostedHeader) -> bool {
+        let is_correction = self.header_corrections.record_header(node, &header);
+        node.add_header(now, header);
+        is_correction
+    }
+
+    /// Applies the pending headers at `height` up to `last_sequence`. Returns true if one is a correction.
+    fn apply_pending_headers(
+        &self,
+        node: &mut RelayNode,
+        now: Timestamp,
+        height: u64,
+        last_sequence: u64,
+    ) -> bool {
+        let epoch = node.get_chain_view().epoch;
         let mut has_correction = false;
-        for (index, batch) in headers.chunks(HEADERS_PER_UPDATE).enumerate() {
+        for header in self.pending_headers.take_headers(epoch, height, last_sequence) {
+            has_correction |= self.apply_header(node, now, header);
+        }
+        has_correction
+    }
+
+    /// Calls `apply_header` for each index below `header_count`. Returns true if one call does.
+    async fn run_header_batches(
+        &self,
+        epoch: u64,
+        header_count: usize,
+        apply_header: impl Fn(&mut RelayNode, Timestamp, usize) -> bool,
+    ) -> Result<bool, ApiError> {
+        let mut has_correction = false;
+        for (index, start) in (0..header_count).step_by(HEADERS_PER_UPDATE).enumerate() {
             if index > 0 {
                 tokio::time::sleep(HEADER_BATCH_PAUSE).await;
             }
@@ -156,9 +202,8 @@ impl Api {
                 // A rollback may have intervened.
                 let result = node.get_chain_view().check_epoch(epoch);
                 result.map(|()| {
-                    for header in batch {
-                        has_correction |= self.header_corrections.record_header(node, header);
-                        node.add_header(now, *header);
+                    for header_index in start..header_count.min(start + HEADERS_PER_UPDATE) {
+                        has_correction |= apply_header(node, now, header_index);
                     }
                 })
             })?;

@@ -17,6 +17,7 @@ mod import;
 mod monitoring;
 mod network_report;
 mod pauses;
+mod pending_headers;
 mod publish;
 mod publish_tracker;
 mod read;
@@ -58,6 +59,7 @@ use self::error_cause::Cause;
 use self::extract::{NoFields, Query};
 use self::header_corrections::HeaderCorrections;
 use self::pauses::Pauses;
+use self::pending_headers::PendingHeaders;
 pub(crate) use self::publish_tracker::PublishTracker;
 use self::read_priority::ReadPriority;
 use self::read_times::ReadTimes;
@@ -92,8 +94,9 @@ struct Api {
     disk_read_slots: Arc<Semaphore>,
     read_ahead_slots: Arc<Semaphore>,
     sync_slots: Arc<Semaphore>,
-    /// Held until a chain view and all its headers have applied.
+    /// Held until a chain view has applied, and its other headers are in `pending_headers`.
     view_lock: Arc<tokio::sync::Mutex<()>>,
+    pending_headers: PendingHeaders,
     header_corrections: HeaderCorrections,
     read_priority: ReadPriority,
     read_times: ReadTimes,
@@ -156,6 +159,7 @@ pub(crate) fn start_api(config: &Config, relay: Arc<RelayState>) -> anyhow::Resu
         read_ahead_slots: Arc::new(Semaphore::new(stored_body::READ_AHEAD_BATCHES_MAX)),
         sync_slots: Arc::new(Semaphore::new(sync::SYNC_CALLS_MAX)),
         view_lock: Arc::default(),
+        pending_headers: PendingHeaders::default(),
         header_corrections: HeaderCorrections::default(),
         read_priority: ReadPriority::default(),
         read_times: ReadTimes::default(),

@@ -131,3 +131,31 @@ async fn view_has_its_own_limit_of_64_mib() {
         assert_eq!(network[0].send_request("PUT /v1/chain", body).await.status, expected_status);
     }
 }
+
+#[tokio::test]
+async fn post_neither_waits_for_the_headers_of_a_view_nor_is_replaced_by_them() {
+    use witness_client::types::{Header, PostedHeader, WitnessState};
+    use witness_commitment::Hash;
+
+    let network = Network::start_line(1).await;
+    let (node, [block, last_block]) = (&network[0], [1, 2].map(|it| Block::generate(it, 10)));
+    node.publish_witness(&block).await.unwrap();
+    node.publish_witness(&last_block).await.unwrap();
+    let build_header = |height| Header { height, ..block.get_header() }.into();
+    let mut headers = Vec::from_iter((3..100_000).map(build_header));
+    headers.push(PostedHeader::new(block.get_header(), Some(Hash([7; 32]))));
+    headers.push(last_block.get_header().into());
+    let put_view = node.client.put_chain_with_headers(build_view(0, None), headers);
+    let post_header = async {
+        let get_height = async || node.client.get_status().await.unwrap().header_height;
+        wait_until("a header has applied", async || get_height().await.is_some()).await;
+        let root = Hash(blake3::hash(&block.witness).into());
+        let header = PostedHeader::new(block.get_header(), Some(root));
+        node.client.post_headers_with_roots(&[header]).await.unwrap();
+        assert_eq!(node.get_state(&last_block).await, Some(WitnessState::AwaitingHeader));
+    };
+    tokio::join!(put_view, post_header).0.unwrap();
+    for block in [&block, &last_block] {
+        assert_eq!(node.get_state(block).await, Some(WitnessState::Available));
+    }
+}

@@ -112,6 +112,11 @@ async fn applies_a_lowered_disk_cache_limit_at_the_start() {
         let node = &mut network[index];
         node.stop().await;
         node.config.storage.disk_cache_mib = Some(limit_mib);
+        if index == 0 {
+            // Its removal shows that the eviction has run beside the own files.
+            let name = format!("bodies/9-{}-1-0.cached", "00".repeat(24));
+            std::fs::write(node.get_data_directory().join(name), [0; 4096]).unwrap();
+        }
         // Only then does the relay know that no roster makes it an archive.
         node.start_ready().await;
         let count_files =

@@ -18,6 +18,8 @@ pub(super) struct Archive {
     backfill: Backfill,
     /// The heights with a block that is stored, or is in `backfill`.
     known_heights: RangeInclusiveSet<u64>,
+    /// The heights with a signed block. Any range read can add a header, which shows no block.
+    signed_heights: RangeInclusiveSet<u64>,
 }
 
 impl<S: ChunkScheme> Node<S> {
@@ -52,13 +54,16 @@ impl<S: ChunkScheme> Node<S> {
 
     /// Returns the lowest height at which an archive knows a block or has a file.
     fn find_first_archived_height(&self) -> Option<u64> {
-        let known_height =
-            self.history.archive.as_ref()?.known_heights.first().map(|it| *it.start());
-        let stored = self.transfers.list_stored_at(0..=u64::MAX).take(1);
-        stored.map(|id| id.height).chain(known_height).min()
+        self.find_first_height(&self.history.archive.as_ref()?.known_heights)
     }
 
-    /// Counts the known blocks without a file, and the final heights above the oldest block that have none.
+    /// Returns the lowest height that is in `heights` or has a file.
+    fn find_first_height(&self, heights: &RangeInclusiveSet<u64>) -> Option<u64> {
+        let stored = self.transfers.list_stored_at(0..=u64::MAX).take(1);
+        stored.map(|id| id.height).chain(heights.first().map(|it| *it.start())).min()
+    }
+
+    /// Counts the known blocks without a file, and the final heights above the oldest signed block that have none.
     /// Returns `None` instead of 0 while the peers may know further blocks.
     pub(super) fn count_missing_witnesses(&self) -> Option<usize> {
         let Some(archive) = &self.history.archive else { return Some(0) };
@@ -72,7 +77,8 @@ impl<S: ChunkScheme> Node<S> {
         let live_blocks = (self.transfers.list_live_blocks().chain(awaited_blocks))
             .filter(|block| Some(block.height) > finalized_height);
         let mut count = archive.backfill.count_missing(live_blocks);
-        if let Some((first, last)) = self.find_first_archived_height().zip(finalized_height)
+        if let Some((first, last)) =
+            self.find_first_height(&archive.signed_heights).zip(finalized_height)
             && first <= last
         {
             for gap in archive.known_heights.gaps(&(first..=last)) {
@@ -93,6 +99,10 @@ impl<S: ChunkScheme> Node<S> {
         match blocks.is_empty() {
             true => archive.known_heights.remove(height..=height),
             false => archive.known_heights.insert(height..=height),
+        }
+        match self.store.has_signed_block(height) {
+            true => archive.signed_heights.insert(height..=height),
+            false => archive.signed_heights.remove(height..=height),
         }
         blocks.retain(|block| !self.is_block_stored(*block));
         for block in archive.backfill.list_blocks_at(height) {
