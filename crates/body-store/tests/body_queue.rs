@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Barrier, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -67,6 +67,8 @@ struct CoreState {
     unreadable_ids: BTreeSet<CommitmentId>,
     announcements: BTreeMap<CommitmentId, VerifiedAnnouncement>,
     memory_cache: BTreeMap<CommitmentId, Vec<VerifiedChunk>>,
+    /// The next write waits for it twice, as for a slow disk.
+    write_barrier: Option<Arc<Barrier>>,
 }
 
 struct Host {
@@ -89,6 +91,8 @@ impl BodyHost for Host {
     }
 
     fn find_announcement(&self, id: &CommitmentId) -> Option<VerifiedAnnouncement> {
+        let barrier = self.core.lock().write_barrier.take();
+        barrier.inspect(|barrier| _ = [barrier.wait(), barrier.wait()]);
         self.core.lock().announcements.get(id).copied()
     }
 
@@ -479,6 +483,49 @@ fn appends_the_announcement_to_a_file_of_an_earlier_release() {
     store.core.lock().announcements.insert(body.id, body.announcement);
     wait_until(|| read_announcements() == [*body.announcement]);
     store.assert_serves(&body);
+}
+
+/// An expected failure: the scan compares only lengths.
+#[test]
+#[should_panic(expected = "the scan misses the changed byte")]
+fn reports_a_changed_byte_without_a_read() {
+    let root = tempfile::tempdir().unwrap();
+    let bodies = [1, 2].map(|height| Body::build(height, OTHER_KEY));
+    let store = Store::open_as(root.path(), Role::Archive, CacheLimits::default());
+    let paths = bodies.each_ref().map(|body| store.store_cached_body(body));
+    fs::File::options().write(true).open(&paths[0]).unwrap().write_all_at(&[255], 0).unwrap();
+    // The scan ascends, so the report of this file shows that it has passed the first.
+    fs::write(&paths[1], "").unwrap();
+    store.wait_for_report(Report::Unreadable(2));
+    let is_reported = store.core.lock().unreadable_ids.contains(&bodies[0].id);
+    let chunk = store.queue.cache.open_body(bodies[0].id).and_then(|body| body.read_chunk(0));
+    let commitment = &bodies[0].announcement.commitment;
+    assert!(!chunk.is_ok_and(|chunk| verify_chunk(commitment, chunk).is_ok()));
+    assert!(is_reported, "the scan misses the changed byte");
+}
+
+/// An expected failure: the limit omits the body that is being written.
+#[test]
+#[should_panic(expected = "a slow disk holds 180 MiB")]
+fn slow_disk_holds_at_most_128_mib_beside_the_memory_cache() {
+    const WITNESS_MIB: usize = 60;
+    let (root, barrier) = (tempfile::tempdir().unwrap(), Arc::new(Barrier::new(2)));
+    let store = Store::open_as(root.path(), Role::Cache, CacheLimits::default());
+    store.core.lock().write_barrier = Some(barrier.clone());
+    let (witness_root, chunks) = split_witness(vec![7; WITNESS_MIB << 20].into());
+    let (base, witness_len) =
+        (Body::build(1, OTHER_KEY).announcement.commitment, (WITNESS_MIB << 20) as u64);
+    let queue_write = |height| {
+        let commitment = Commitment { height, witness_len, witness_root, ..base };
+        store.queue.queue_write(commitment, chunks.clone());
+    };
+    queue_write(1);
+    barrier.wait();
+    (2..=6).for_each(queue_write);
+    let dropped_count = store.reports.try_iter().filter(|it| *it == Report::StorageError).count();
+    barrier.wait();
+    let held_mib = (6 - dropped_count) * WITNESS_MIB;
+    assert!(held_mib <= 128, "a slow disk holds {held_mib} MiB");
 }
 
 #[test]

@@ -136,6 +136,24 @@ mod tests {
         ]);
     }
 
+    /// An expected failure: the kernel keeps `tcpi_min_rtt` for 300 s, and loss collapses CUBIC meanwhile.
+    #[test]
+    #[should_panic(expected = "the rerouted connection keeps CUBIC")]
+    fn returns_to_bbr_within_10_s_of_a_reroute() {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        let mut restarter = BbrRestarter::new((&socket).into(), INTERVAL, false);
+        let (mut info, started_at) = (get_tcp_info(&socket).unwrap(), Instant::now());
+        (restarter.restart_at, info.tcpi_rtt) = (Some(started_at), 120_000);
+        info.tcpi_notsent_bytes = 60_000;
+        let cubic_duration_s = (0..=300).find(|time_s| {
+            info.tcpi_min_rtt = if *time_s < 300 { 40_000 } else { 120_000 };
+            let now = started_at + Duration::from_secs(*time_s);
+            restarter.select_algorithms(now, &info).last() == Some(&"bbr")
+        });
+        let duration_s = cubic_duration_s.expect("BBR does not return with the new tcpi_min_rtt");
+        assert!(duration_s <= 10, "the rerouted connection keeps CUBIC for {duration_s} s");
+    }
+
     #[test]
     fn delayed_acknowledgements_are_no_longer_path() {
         let rows = [1000, 2000, 3000].map(|time_ms| (time_ms, 44_000, 4000, 0, 0, Some("bbr")));

@@ -202,3 +202,33 @@ fn reserved_observer_takes_no_slot_and_is_never_evicted() {
     assert!(network.hosts[1].closes.iter().all(|(peer, _)| *peer != 5));
     assert!(!network.get_node(2).describe_followers().is_refusing_observers);
 }
+
+/// Returns the time from the first gateway that holds all of `blocks` until the last follower does.
+fn measure_lag_ms(network: &mut Network, blocks: &[Block]) -> u64 {
+    let mut lag_ms = 0;
+    for _ in 0..3000 {
+        let is_complete = |node| blocks.iter().all(|block| network.is_held(node, block));
+        if GROUP.into_iter().all(is_complete) {
+            return lag_ms;
+        }
+        lag_ms += if GATEWAYS.into_iter().any(is_complete) { 10 } else { 0 };
+        network.advance_time(10);
+    }
+    panic!("the group lacks a block after 30 s");
+}
+
+/// An expected failure: a gateway scatters only live witnesses, and followers request the others.
+#[test]
+#[should_panic(expected = "missed blocks reach the followers late")]
+fn followers_get_the_blocks_of_an_outage_within_400_ms_of_a_gateway() {
+    let mut network = configure_network(GROUP).start();
+    let blocks = [1, 2, 3, 4, 5, 6].map(|height| Block::new(PRODUCER, height, MIB));
+    VALIDATORS.for_each(|node| network.hosts[node].is_cut_off = true);
+    blocks.iter().for_each(|block| network.publish_block(block));
+    network.advance_time(16_000);
+    VALIDATORS.for_each(|node| network.hosts[node].is_cut_off = false);
+    let lag_ms = measure_lag_ms(&mut network, &blocks);
+    blocks.iter().for_each(|block| network.assert_delivered(block));
+    assert!(lag_ms <= 1200, "lag_ms is {lag_ms}");
+    assert!(lag_ms <= 400, "missed blocks reach the followers late: {lag_ms} ms");
+}

@@ -383,6 +383,25 @@ fn write_archive(directory: &std::path::Path, witness_count: u64) {
     Database::lock(directory.join("state.redb")).unwrap().commit_changes(&changes).unwrap();
 }
 
+/// An expected failure: a start loads the commitment and the header of every final witness.
+#[tokio::test]
+#[should_panic(expected = "the start's memory grows with the archive")]
+async fn memory_of_an_archives_start_does_not_grow_with_its_witnesses() {
+    let measure_peak_kib = async |witness_count| {
+        let node = &mut Network::create(1).nodes.remove(0);
+        node.config.producer_key_files.clear();
+        node.config.storage.memory_cache_mib = 1;
+        write_archive(&node.get_data_directory(), witness_count);
+        node.start().await;
+        assert_eq!(node.client.get_status().await.unwrap().history.oldest_height, Some(1));
+        node.wait_for_log("the memory cache is allocated").await;
+        node.read_memory_kib("VmHWM")
+    };
+    let added_mib = measure_peak_kib(8000).await.saturating_sub(measure_peak_kib(1).await) >> 10;
+    assert!(added_mib <= 48, "added_mib is {added_mib}");
+    assert!(added_mib <= 4, "the start's memory grows with the archive: by {added_mib} MiB");
+}
+
 /// `WITNESS_COUNT=1300000 cargo test --release --test node measure_start -- --ignored --nocapture`
 #[tokio::test]
 #[ignore = "a measurement"]

@@ -282,3 +282,50 @@ async fn no_header_of_a_view_precedes_its_turns() {
     }
     assert_eq!(client.get_chain().await.unwrap().view, view);
 }
+
+/// An expected failure: a post does not wait for the disk.
+#[tokio::test]
+#[should_panic(expected = "the crash has lost a confirmed header")]
+async fn confirmed_header_survives_an_immediate_crash() {
+    let mut network = Network::start_line(1).await;
+    let node = &mut network[0];
+    // On a busy machine, another write can precede the kill.
+    for block in (1..=10).map(|height| Block::generate(height, 10)) {
+        node.publish_witness(&block).await.unwrap();
+        node.post_header(&block).await;
+        node.kill().await;
+        node.start_ready().await;
+        let is_lost = node.get_state(&block).await == Some(WitnessState::AwaitingHeader);
+        node.assert_delivers(&block).await;
+        assert!(!is_lost, "the crash has lost a confirmed header");
+    }
+}
+
+/// An expected failure: each step of a long rise of finality has its own commit.
+#[tokio::test]
+#[should_panic(expected = "the crash has left a part of the view")]
+async fn view_applies_wholly_or_not_at_all_across_a_crash() {
+    const HEIGHT: u64 = 10_000;
+    let get_finalized_height =
+        async |node: &TestNode| node.client.get_chain().await.unwrap().view.finalized_height;
+    // On a busy machine, the last step can precede the kill.
+    for _ in 0..20 {
+        let mut network = Network::start_line(1).await;
+        let (node, headers) = (&mut network[0], build_headers(&Block::generate(1, 10), HEIGHT));
+        node.client.post_headers_with_roots(&headers).await.unwrap();
+        let (client, view) = (node.client.clone(), build_view(0, Some(HEIGHT)));
+        let request = tokio::spawn(async move { client.put_chain(&view).await });
+        // The first step is durable once the second is visible.
+        while get_finalized_height(node).await < Some(2000) {
+            assert!(!request.is_finished() || get_finalized_height(node).await == Some(HEIGHT));
+        }
+        node.kill().await;
+        let is_confirmed = request.await.unwrap().is_ok();
+        node.start().await;
+        let height = get_finalized_height(node).await;
+        assert!(height <= Some(HEIGHT) && (!is_confirmed || height == Some(HEIGHT)), "{height:?}");
+        node.client.put_chain(&build_view(0, Some(HEIGHT))).await.unwrap();
+        assert_eq!(get_finalized_height(node).await, Some(HEIGHT));
+        assert!(height.is_none_or(|it| it == HEIGHT), "the crash has left a part of the view");
+    }
+}

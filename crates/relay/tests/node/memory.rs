@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use serde_json::json;
 use witness_client::types::Header;
+use witness_commitment::Commitment;
+use witness_protocol::{Record, StoreRecord};
+use witness_relay::database::{Changes, Database};
 
 use crate::support::*;
 
@@ -74,4 +77,48 @@ async fn headers_of_the_longest_range_are_stored_in_bounded_batches() {
     network[0].client.put_finalized(0).await.unwrap();
     let added_mib = (network[0].read_memory_kib("VmHWM") - initial_kib) >> 10;
     assert!(added_mib < 90, "added_mib is {added_mib}");
+}
+
+/// Returns the peak memory of an empty relay that gets `block_count` unfinalized headers and commitments.
+async fn measure_catch_up_kib(block_count: u64) -> u64 {
+    let (mut network, block) = (Network::create_line(2), Block::generate(1, 10));
+    let (key, chain_id, mut changes) = (get_producer_key(), get_chain_id(), Changes::new());
+    let base = block.sign(&key).0.commitment;
+    for height in 1..=block_count {
+        let record = StoreRecord::Commitment(*Commitment { height, ..base }.sign(&chain_id, &key));
+        let record = serde_json::to_string(&Record::Store(record)).unwrap();
+        let record_key = format!("commitment/{height:020}/{}/{}", block.hash, base.producer);
+        changes.insert(record_key, Some(record));
+    }
+    let directory = network[0].get_data_directory();
+    std::fs::create_dir_all(&directory).unwrap();
+    Database::lock(directory.join("state.redb")).unwrap().commit_changes(&changes).unwrap();
+    network[0].config.producer_key_files.clear();
+    for node in &mut network.nodes {
+        node.config.storage.memory_cache_mib = 1;
+        node.start().await;
+    }
+    network[0].client.put_schedule(&build_schedule()).await.unwrap();
+    let node = &network[1];
+    node.wait_for_log("the memory cache is allocated").await;
+    let headers = (1..=block_count).map(|height| Header { height, ..block.get_header() }.into());
+    node.client.put_chain_with_headers(build_view(0, None), headers.collect()).await.unwrap();
+    node.wait_until_ready().await;
+    for height in [1, block_count] {
+        let path = format!("GET /v1/commitments/{height}/{}", block.hash);
+        let has_commitment = async || node.send_request(&path, b"").await.status == 200;
+        wait_until("the commitment is accepted", has_commitment).await;
+    }
+    node.read_memory_kib("VmHWM")
+}
+
+/// An expected failure. A producer's pool and its process leave 159 of 512 MiB for 131,072 unfinalized
+/// blocks, which is 10 MiB for 8,192.
+#[tokio::test]
+#[should_panic(expected = "catch-up exceeds its share of the memory")]
+async fn catch_up_on_unfinalized_blocks_stays_within_the_memory_limit() {
+    let (base_kib, peak_kib) = (measure_catch_up_kib(1024).await, measure_catch_up_kib(9216).await);
+    let added_mib = peak_kib.saturating_sub(base_kib) >> 10;
+    assert!(added_mib <= 96, "added_mib is {added_mib}");
+    assert!(added_mib <= 10, "catch-up exceeds its share of the memory: {added_mib} MiB");
 }

@@ -1,6 +1,8 @@
-//! What a follower group costs the validators.
+//! What a follower group costs the validators, and the paths to its gateways.
 
-use witness_checker::Report;
+use witness_checker::{Report, Rule, check_history};
+use witness_scenario::Plan;
+use witness_simulator::run_scenario;
 
 use crate::check_scenario;
 
@@ -26,4 +28,44 @@ fn gateway_fetches_at_most_one_copy_and_its_requests_delay_no_validator() {
     assert_eq!([&honest, &flooded].map(|report| report.follower_groups.len()), [2, 2]);
     let [honest_ms, flooded_ms] = [honest, flooded].map(|it| it.worst_last_node_ms.unwrap());
     assert!(flooded_ms <= 1.1 * honest_ms, "{flooded_ms} ms against {honest_ms} ms");
+}
+
+/// Returns the longest time of a gateway, whose paths to its upstream peers have the keys in `link`.
+/// Any violation other than a late gateway panics.
+fn measure_gateway_ms(upstream_peer_count: usize, link: &str, witness_mib: u64) -> f64 {
+    let (host, witness_kib) = ("uplink_mbit = 1000, downlink_mbit = 1000", witness_mib << 10);
+    let plan = Plan::parse(&format!(
+        "seed = 1
+        chain = {{ block_count = 2, witness_kib = [{witness_kib}], producer_indexes = [0] }}
+        groups = [
+            {{ {host}, region = 'eu', node_count = 5 }},
+            {{ {host}, region = 'ap', node_count = 2, follower_group = 'a' }},
+        ]
+        follower_groups = [{{ name = 'a', gateway_count = 1, upstream_peer_count = {upstream_peer_count} }}]
+        links = [{{ between = ['eu', 'ap'], {link} }}]"
+    ));
+    let report = check_history(&run_scenario(&plan.unwrap()).unwrap()).unwrap();
+    let violations = &report.violations;
+    assert!(violations.iter().all(|it| it.rule == Rule::LateGateway), "{violations:?}");
+    assert_eq!(report.follower_groups.len(), 2);
+    report.follower_groups.iter().map(|it| it.gateway_ms.unwrap()).fold(0.0, f64::max)
+}
+
+/// An expected failure: the socket buffers of a roster node hold 4 MiB.
+#[test]
+#[should_panic(expected = "one distant upstream peer is too slow")]
+fn one_distant_upstream_peer_feeds_a_gateway() {
+    let [control_ms, gateway_ms] = [4, 1].map(|it| measure_gateway_ms(it, "rtt_ms = 220", 60));
+    assert!(control_ms <= 2500.0 && gateway_ms <= 7500.0, "{control_ms} and {gateway_ms} ms");
+    assert!(gateway_ms <= 2000.0, "one distant upstream peer is too slow: {gateway_ms} ms");
+}
+
+/// An expected failure: a gateway's connections have CUBIC below a round trip of 8 ms.
+#[test]
+#[should_panic(expected = "the shorter path is too slow")]
+fn gateway_is_on_time_on_a_short_lossy_path() {
+    let [control_ms, gateway_ms] = [10, 6]
+        .map(|rtt_ms| measure_gateway_ms(4, &format!("rtt_ms = {rtt_ms}, loss_percent = 0.3"), 50));
+    assert!(control_ms <= 2000.0 && gateway_ms <= 5000.0, "{control_ms} and {gateway_ms} ms");
+    assert!(gateway_ms <= 2000.0, "the shorter path is too slow: {gateway_ms} ms");
 }
