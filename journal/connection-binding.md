@@ -22,7 +22,7 @@ A missing hint must be refused too: a dialer omits it if the dialed identity is 
 ## Liveness
 
 The kernel's idle time stays the measure, because it also sees bytes that a busy event loop has not read. While the bytes read and the bytes waiting complete no record, the time since the last authentic record replaces it.
-The simulator has no records, and still counts any part of a frame. That differs only on connections below about 100 kbit/s.
+The simulator has no records, and still counts any part of a frame. That differs only on connections [below 8 kbit/s](bugs/bug-424-slow-connection-never-completes-record.md).
 
 ## What is still charged without authentication
 

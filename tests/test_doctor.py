@@ -292,6 +292,25 @@ def test_pending_roster_changes_neither_members_nor_admission(network: Network) 
     assert "until height 900 is final" in warnings and "no peer admits it" not in warnings
 
 
+def test_roster_file_that_has_taken_effect_replaces_the_stored_members(network: Network) -> None:
+    node, *_ = network.add_relays(3)
+    network.start()
+    node.stop()
+    write_roster(network.roster_file, network.relays[:2], version=2, effective_height=0)
+    assert "reaches 1 of 1 member," in Report(node).get_message("members")
+
+
+def test_listed_host_that_most_members_refuse_is_unfit(network: Network) -> None:
+    node, *members = network.add_relays(4)
+    network.start()
+    for member in members[:2]:
+        member.run_cli("peers", "ban", node.identity)
+    report = Report(node)
+    assert "members" in report.list_checks("failed") and "2 refuse it" in report.get_message(
+        "members"
+    )
+
+
 def test_private_node_contacts_only_its_sentry(network: Network, host: Relay) -> None:
     sentry = network.relays[0]
     sentry.settings["network.private_peers"] = [host.identity]

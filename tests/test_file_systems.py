@@ -142,6 +142,25 @@ def test_copy_with_the_same_inode_number_is_refused_without_birth_times(
         assert publish_blocks(producer, {9: b"first"}) == [503]
 
 
+def test_record_survives_slow_syncs_without_birth_times_and_generations(
+    producer: Relay, tmp_path: Path
+) -> None:
+    require_file_system("ramfs")
+    volume = tmp_path / "volume"
+    with mount(volume, "-t", "ramfs", "ramfs"):
+        generate_key(producer, volume)
+        assert publish_blocks(producer, {1: b"first"}) == [200]
+        # The import writes the record as a start does, and is killed after the rename.
+        [record] = volume.glob("*.redb")
+        command = ["strace", "-f", "-o", "/dev/null", "-P", f"{record}.partial", "-P", str(volume)]
+        command += ["--inject=fdatasync:delay_exit=2200ms", "--inject=fsync:signal=KILL"]
+        command += [str(producer.binary), "key", "import", "--min-height", "0"]
+        inode = record.stat().st_ino
+        assert subprocess.run(command, cwd=producer.directory, check=False).returncode != 0
+        assert record.stat().st_ino != inode
+        assert_continues(producer, 2)
+
+
 @pytest.mark.parametrize("options", ["xino=off,", "xino=on,"])
 @pytest.mark.parametrize("has_one_file_system", [False, True])
 def test_record_survives_new_overlay_mounts_but_not_a_move_into_the_image(

@@ -336,6 +336,27 @@ def test_web3signer_that_lists_the_key_but_cannot_sign_is_not_ready(
     assert len(set(web3signer.signed_messages)) == 1
 
 
+@pytest.mark.xfail(
+    reason="the failed request is only in memory", raises=AssertionError, strict=True
+)
+def test_restart_keeps_the_warning_of_a_web3signer_that_cannot_sign(
+    network: Network, relay: Relay, web3signer: Web3Signer
+) -> None:
+    use_key(relay, format_web3signer_key(web3signer.start()))
+    relay.run_cli("key", "import", "--min-height", 0)
+    network.start()
+    web3signer.sign = lambda *_: (500, "")
+    publish_witness(relay, 1, b"first")
+    relay.stop()
+    relay.start()
+
+    def get_warnings() -> str:
+        return str(relay.get_json("/v1/status")["warnings"])
+
+    wait_until(lambda: "has not replied yet" not in get_warnings(), "the first probe has ended")
+    assert "HTTP 500" in get_warnings()
+
+
 def test_web3signer_with_many_keys_signs(
     network: Network, relay: Relay, web3signer: Web3Signer
 ) -> None:

@@ -47,22 +47,45 @@ def share_through_acl(directory: Path) -> None:
     os.setxattr(directory, "system.posix_acl_access", value)
 
 
-@pytest.mark.parametrize("case", ["group", "acl", "damaged_record", "failed_export"])
+def share_with_everyone(directory: Path) -> None:
+    directory.chmod(0o777)
+
+
+SHARING_METHODS = {
+    "group": share_through_group,
+    "acl": share_through_acl,
+    "world": share_with_everyone,
+}
+
+
+@pytest.mark.parametrize("case", [*SHARING_METHODS, "damaged_record", "copy", "failed_export"])
 def test_service_signs_after_an_import_by_root(network: Network, relay: Relay, case: str) -> None:
     directory = relay.directory / "signed"
-    if case == "damaged_record":
+    if case in ("damaged_record", "copy"):
         relay.run_cli("key", "import", "--min-height", 0)
         [record] = directory.glob("*/*.redb")
-        os.truncate(record, 4096)
+        os.chown(record, *(0, 0) if case == "copy" else (-1, -1))
+        os.truncate(record, record.stat().st_size if case == "copy" else 4096)
+        record.chmod(0o644)
     elif case == "failed_export":
         with pytest.raises(subprocess.CalledProcessError):
             relay.run_cli("key", "export", "record.json", umask=0o077)
     else:
         directory.mkdir()
-        (share_through_group if case == "group" else share_through_acl)(directory)
+        SHARING_METHODS[case](directory)
     relay.run_cli("key", "import", "--min-height", 0, umask=0o077)
     network.start()
     assert relay.send_request("PUT", f"/v1/witnesses/{format_block(1)}", b"first").status == 200
+
+
+@pytest.mark.xfail(reason="root cannot know the service's user", raises=AssertionError, strict=True)
+def test_service_starts_after_an_import_by_root_in_a_sticky_directory(relay: Relay) -> None:
+    directory = relay.directory / "signed/records"
+    directory.mkdir(parents=True)
+    os.chown(directory, 0, USER_ID)
+    directory.chmod(0o1770)
+    relay.run_cli("key", "import", "--min-height", 0)
+    relay.start()
 
 
 @pytest.mark.parametrize(("mode", "is_usable"), [(0o640, True), (0o440, False)])

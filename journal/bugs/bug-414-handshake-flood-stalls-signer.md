@@ -7,7 +7,7 @@
 **Cause.** The signer had an accept loop of its own, without the relay's limits on the rate and the bytes of handshakes.
 
 **Fix.** Both use `HandshakeGate`. A relay sends its dial hint to the signer too, and so has an allowance that no flood from its own address can use.
-A listed relay's handshake is refunded, and it dials at most four times at once, so concurrent publishes do not exhaust that allowance.
+A listed relay's handshake is refunded, and it dials at most 48 times at once, so concurrent publishes do not exhaust that allowance.
 
 **Cost.** A relay of 0.5.0 sends no hint to a signer, so it shares the allowance of its address: 64 handshakes at once.
 

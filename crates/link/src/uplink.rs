@@ -16,6 +16,8 @@ const GAINS: Gains = Gains { congested: 0.9, clear: 1.5 };
 const QUORUM_MIN: u32 = 2;
 /// A connection is congested if it retransmits more than this part of what it delivers.
 const LOSS_SHARE_MAX: f64 = 0.02;
+/// A policer takes more than this part of an upload that exceeds its rate, and a lossy path less.
+const POLICED_LOSS_SHARE_MIN: f64 = 0.08;
 /// The uplink is policed if this many periods of one upload had loss and a busy pacer.
 const POLICED_PERIOD_COUNT: u32 = 4;
 /// The pacer is busy if the uplink has taken this part of its rate.
@@ -137,7 +139,7 @@ impl Uplink {
         meter.upload_delivered_bytes += len;
         meter.upload_lost_bytes += lost_len;
         // Loss that persists below a policed rate is random, and would lower the rate again and again.
-        meter.has_loss = self.policer.is_none() && exceeds_loss_share(lost_len, len);
+        meter.has_loss = self.policer.is_none() && lost_len as f64 > LOSS_SHARE_MAX * len as f64;
         let is_delivered = meter.delivered_bytes >= offset;
         meter.is_marker_overdue |= !is_delivered && now - sent_at > delay_us_max;
         meter.is_stalled |= meter.is_marker_overdue && len == 0;
@@ -207,16 +209,13 @@ impl Uplink {
     }
 }
 
-fn exceeds_loss_share(lost_len: u64, delivered_len: u64) -> bool {
-    lost_len as f64 > LOSS_SHARE_MAX * delivered_len as f64
-}
-
 /// Returns true if most connections of the current upload have lost bytes. Those that are complete
 /// count too, because the last active ones can be the slow ones.
 fn has_shared_loss(links: &PeerMap<Link>) -> bool {
     let (mut lossy_count, mut clear_count) = (0, 0);
     for meter in links.values().filter(|link| link.has_vote()).map(|link| &link.delivery) {
-        let is_lossy = exceeds_loss_share(meter.upload_lost_bytes, meter.upload_delivered_bytes);
+        let is_lossy = meter.upload_lost_bytes as f64
+            > POLICED_LOSS_SHARE_MIN * meter.upload_delivered_bytes as f64;
         lossy_count += u32::from(is_lossy);
         clear_count += u32::from(!is_lossy && meter.upload_delivered_bytes > 0);
     }

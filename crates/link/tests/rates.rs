@@ -208,6 +208,16 @@ fn rate_of_a_policer_that_has_ended_returns_during_an_upload_without_end() {
 }
 
 #[test]
+fn random_loss_does_not_confirm_the_rate_of_a_policer() {
+    let mut fixture = Fixture::new();
+    fixture.run_upload(SECOND_US, PEER_COUNT, PEER_COUNT, Bottleneck::Policer { mbit: 10 });
+    fixture.run_upload(SECOND_US, 0, 0, Bottleneck::RandomLoss);
+    fixture.run_upload(SECOND_US / 2, PEER_COUNT, PEER_COUNT, Bottleneck::RandomLoss);
+    fixture.run_upload(SECOND_US, 0, 0, Bottleneck::RandomLoss);
+    assert_eq!(fixture.get_uplink_mbit(), 1000);
+}
+
+#[test]
 fn rate_follows_a_policer_that_becomes_faster() {
     let mut fixture = Fixture::new();
     for mbit in [10, 50] {

@@ -16,12 +16,11 @@ const ACL_ATTRIBUTE: &str = "system.posix_acl_access";
 /// The longest value of an extended attribute.
 const ATTRIBUTE_LEN_MAX: usize = 1 << 16;
 
-/// Creates `path` for those who can write `template_path`, or its directory if that does not exist.
+/// Creates `path` for those who can write `template_path`, or else its directory.
 pub(crate) fn create_file_like(path: &Path, template_path: &Path) -> io::Result<File> {
     let file = File::create_new(path)?;
-    let template_path =
-        if template_path.exists() { template_path } else { get_parent_directory(path) };
-    inherit_access(template_path, &file, 0o664);
+    let template = open_shared(template_path).or_else(|| open_shared(get_parent_directory(path)));
+    inherit_access(template, &file, 0o666);
     Ok(file)
 }
 
@@ -30,19 +29,23 @@ pub(crate) fn create_inheriting_directory(path: &Path) -> io::Result<()> {
     let is_missing = |path: &&Path| !path.as_os_str().is_empty() && !path.exists();
     for path in Vec::from_iter(path.ancestors().take_while(is_missing)).into_iter().rev() {
         create_directory(path)?;
-        inherit_access(get_parent_directory(path), &File::open(path)?, 0o2775);
+        inherit_access(open_shared(get_parent_directory(path)), &File::open(path)?, 0o2777);
     }
     Ok(())
 }
 
-/// Any other user than root keeps `file`. So does root where it alone can write, or lacks the right.
-fn inherit_access(template_path: &Path, file: &File, mode_mask: u32) {
-    if geteuid().is_root()
-        && let Ok(template) = File::open(template_path)
-        && template.metadata().is_ok_and(|it| it.uid() != 0 || it.mode() & 0o020 != 0)
-    {
-        _ = copy_access(&template, file, mode_mask);
-    }
+/// Opens `path` if this is root, and another user can replace or write it. Any other user keeps its files.
+fn open_shared(path: &Path) -> Option<File> {
+    let file = File::open(path).ok().filter(|_| geteuid().is_root())?;
+    let metadata = file.metadata().ok()?;
+    // In a sticky directory, only a file's owner can replace it.
+    let is_writable = metadata.mode() & 0o022 != 0 && metadata.mode() & libc::S_ISVTX == 0;
+    (metadata.uid() != 0 || is_writable).then_some(file)
+}
+
+fn inherit_access(template: Option<File>, file: &File, mode_mask: u32) {
+    // A container's root may lack the right.
+    _ = template.map(|template| copy_access(&template, file, mode_mask));
 }
 
 /// Gives `target` the owner, the group, the POSIX ACL, and the bits `mode_mask` of the mode of `source`.

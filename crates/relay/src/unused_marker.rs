@@ -2,13 +2,14 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use witness_commitment::PublicKey;
 
-use crate::files::sync_parent_directory;
+use crate::files::{get_parent_directory, sync_parent_directory};
 use crate::inode_identity::{
     InodeIdentity, list_matching_identities, read_inode_identity, read_subvolume_id,
 };
@@ -54,6 +55,22 @@ impl UnusedMarker {
         let (inode, created_at) = read_inode_identity(&File::open(lock_path).ok()?).ok()?;
         let path = self.path.with_extension(format!("{inode}-{created_at}.unused"));
         Some(Self { path, producer: self.producer })
+    }
+
+    /// Removes the markers that are reserved for any record.
+    pub(crate) fn remove_reserved(&self) -> Result<()> {
+        let prefix =
+            self.path.as_os_str().as_bytes().strip_suffix(b"unused").expect("`new` adds it");
+        // No marker is reserved in a directory that cannot be read, because it cannot be synced.
+        let entries = fs::read_dir(get_parent_directory(&self.path)).into_iter().flatten();
+        for entry in entries {
+            let path = self.path.with_file_name(entry?.file_name());
+            let suffix = path.as_os_str().as_bytes().strip_prefix(prefix);
+            if suffix.is_some_and(|it| it.ends_with(b".unused")) {
+                Self { path, producer: self.producer }.remove()?;
+            }
+        }
+        Ok(())
     }
 
     /// Durably renames a valid marker to `reserved`, so that it creates no other record. One that has

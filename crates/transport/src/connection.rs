@@ -116,7 +116,7 @@ impl Connection {
         if let Some(reader) = &self.reader
             && let Some(duration) = reader.get_unauthenticated_duration(&self.socket)
         {
-            sample.receive_idle_us = duration.as_micros() as u64;
+            sample.receive_idle_us = sample.receive_idle_us.max(duration.as_micros() as u64);
         }
         Some(sample)
     }

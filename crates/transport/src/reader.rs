@@ -19,6 +19,8 @@ const FRAME_OVERHEAD_BYTES: usize = FRAME_PREFIX_LEN + RECORD_OVERHEAD_LEN;
 const FRAME_OVERHEAD_DIVISOR: usize = 128;
 /// An unfinished frame and an unfinished TLS record are shorter than this.
 const UNFRAMED_LEN_MAX: usize = 2 * FRAME_LEN_MAX;
+/// A connection of 8 kbit/s completes its records without a stall.
+const BYTE_DURATION_MAX: Duration = Duration::from_millis(1);
 
 thread_local! {
     /// All connections share these buffers, which therefore stay in the processor's cache.
@@ -92,12 +94,14 @@ impl ReadJob {
 
 impl Reader {
     /// Returns the time since the last authenticated record, if the bytes that have arrived since
-    /// then complete no other. Anyone on the path can have sent those.
+    /// then complete no other. Anyone on the path can have sent those, so they excuse only the time
+    /// that the slowest link needs for them.
     pub(crate) fn get_unauthenticated_duration(&self, socket: &TcpStream) -> Option<Duration> {
         let partial_len = Some(self.partial_record.len()).filter(|len| *len > 0)?;
         let record_len = get_record_len(&self.partial_record).unwrap_or(HEADER_LEN);
         let unread_len = rustix::io::ioctl_fionread(socket).ok()? as usize;
-        (partial_len + unread_len < record_len).then(|| self.authenticated_at.elapsed())
+        let arrived_len = Some(partial_len + unread_len).filter(|len| *len < record_len)?;
+        Some(self.authenticated_at.elapsed().saturating_sub(BYTE_DURATION_MAX * arrived_len as u32))
     }
 
     /// Returns the bytes read, which are fewer than `len_max` only if the socket is empty.

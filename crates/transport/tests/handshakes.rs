@@ -131,8 +131,9 @@ async fn message_is_read_within_a_limit_on_its_wire_bytes() {
     assert!((64 << 10..128 << 10).contains(&read_len), "{read_len}");
 }
 
-#[tokio::test]
-async fn bytes_that_complete_no_record_do_not_end_a_silence() {
+/// Sends `first_len` bytes of a record, and then single ones. Returns once `is_expected` accepts
+/// the time since the first byte and the silence that the connection reports.
+async fn trickle_record(first_len: usize, is_expected: fn(Duration, Duration) -> bool) {
     let (listener, address) = bind_listener().await;
     let dial = dial_unchecked(address, HELLO, Some(LISTENER_INDEX));
     let (stream, accepted) = tokio::join!(dial, accept_session(&listener));
@@ -142,6 +143,8 @@ async fn bytes_that_complete_no_record_do_not_end_a_silence() {
     connection.register_socket(&poll, mio::Token(0)).unwrap();
     socket.set_nodelay(true).unwrap();
     socket.write_all(b"\x17\x03\x03\x40\x00").await.unwrap();
+    socket.write_all(&vec![0; first_len]).await.unwrap();
+    let started_at = std::time::Instant::now();
     let trickle = async {
         loop {
             sleep(Duration::from_millis(10)).await;
@@ -152,10 +155,22 @@ async fn bytes_that_complete_no_record_do_not_end_a_silence() {
             let (finished, output) = connection.start_read(1 << 16).unwrap().run();
             assert!(output.error.is_none());
             connection.finish_read(finished);
-            if connection.sample_socket(true).unwrap().receive_idle_us > 500_000 {
+            let idle_us = connection.sample_socket(true).unwrap().receive_idle_us;
+            if is_expected(started_at.elapsed(), Duration::from_micros(idle_us)) {
                 break;
             }
         }
     };
-    timeout(Duration::from_secs(30), trickle).await.expect("the connection never becomes silent");
+    timeout(Duration::from_secs(30), trickle).await.expect("no sample is as expected");
+}
+
+#[tokio::test]
+async fn bytes_that_complete_no_record_do_not_end_a_silence() {
+    trickle_record(0, |_, silence| silence.as_millis() > 500).await;
+}
+
+#[tokio::test]
+async fn record_in_progress_on_a_slow_link_is_no_silence() {
+    trickle_record(12_000, |elapsed, silence| elapsed.as_secs() >= 2 && silence.as_secs() == 0)
+        .await;
 }

@@ -99,6 +99,10 @@ impl StoredRosters {
         self.get_roster_at(self.next_height)
     }
 
+    pub fn has_taken_effect(&self, roster: &Roster) -> bool {
+        roster.effective_height <= self.next_height
+    }
+
     pub fn get_addresses(&self) -> Option<&StoredAddresses> {
         self.addresses.as_deref()
     }

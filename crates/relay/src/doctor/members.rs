@@ -174,7 +174,8 @@ impl Survey {
         }
     }
 
-    pub(super) fn check_reachability(&self) -> Finding {
+    /// Refusals count only if a roster lists this node, because an observer's queries are refused too.
+    pub(super) fn check_reachability(&self, is_listed: bool) -> Finding {
         let total_count = self.answers.len() + self.errors.values().map(Vec::len).sum::<usize>();
         let errors = self.errors.iter().filter(|(it, _)| matches!(it, ProbeError::Unreachable(_)));
         let unreachable_count: usize = errors.clone().map(|(_, addresses)| addresses.len()).sum();
@@ -191,8 +192,10 @@ impl Survey {
             return Check::Members.build_finding(Skipped, self.explain_missing_answers());
         }
         // Without any answer, the node has not joined yet, and every other network check is skipped.
-        let refusing =
-            self.errors.get(&ProbeError::NotAdmitted).filter(|_| !self.answers.is_empty());
+        let refusing = self
+            .errors
+            .get(&ProbeError::NotAdmitted)
+            .filter(|_| is_listed && !self.answers.is_empty());
         let refused_count = refusing.map_or(0, Vec::len);
         let mut fix =
             "check that they run, and this host's outbound firewall, routes and DNS".to_owned();

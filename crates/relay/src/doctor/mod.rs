@@ -127,7 +127,10 @@ impl<'a> Doctor<'a> {
         let mut members = self.list_members();
         members.retain(|member| !self.bans.contains(&member.identity));
         let survey = Survey::ask_members(endpoint, &members).await;
-        let mut findings = vec![survey.check_reachability()];
+        let identity = self.files.identity_key.get_public_key();
+        let is_listed =
+            self.latest_roster.as_ref().is_some_and(|it| it.find_node(&identity).is_some());
+        let mut findings = vec![survey.check_reachability(is_listed)];
         if survey.answers.is_empty() {
             let checks = [Identity, Clock, Address, LargePackets, Downlink, Uplink];
             findings.extend(
@@ -159,7 +162,13 @@ impl<'a> Doctor<'a> {
             identity: self.files.identity_key.get_public_key(),
             has_producer_key: !self.files.producer_keys.is_empty() || self.config.signer.is_some(),
             latest_roster: self.latest_roster.as_deref(),
-            active_roster: self.stored_rosters.get_active().map(Arc::as_ref),
+            // A start applies the roster file.
+            active_roster: (self
+                .latest_roster
+                .as_ref()
+                .filter(|it| self.stored_rosters.has_taken_effect(it)))
+            .or(self.stored_rosters.get_active())
+            .map(Arc::as_ref),
             advertised: self.stored_rosters.get_addresses().and_then(|it| it.advertised.as_ref()),
         }
     }

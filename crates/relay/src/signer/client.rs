@@ -29,8 +29,8 @@ use crate::storage::SignError;
 
 /// One is free for a signature while the other is being probed.
 const IDLE_CONNECTION_COUNT: usize = 2;
-/// Within the allowance of handshakes that a signer gives each of its relays.
-const CONCURRENT_DIALS_MAX: usize = 4;
+/// Within the 72 handshakes that a signer permits a relay and its address at once.
+const CONCURRENT_DIALS_MAX: usize = 48;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// After this, an open connection counts as broken, and the call is repeated on a new one.
@@ -334,6 +334,29 @@ mod tests {
 
     use super::*;
     use crate::config::PeerAddress;
+
+    #[tokio::test]
+    async fn dials_of_concurrent_publishes_do_not_wait_for_each_other() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let key = SecretKey::from_bytes([1; 32]);
+        let address = PeerAddress {
+            identity: key.get_public_key(),
+            address: listener.local_addr().unwrap().into(),
+        };
+        let config = RemoteSignerConfig { address, producers: Vec::new() };
+        let client = SignerClient::new(&config, &key, &"a".parse().unwrap()).unwrap();
+        let dials = futures_util::future::join_all((0..48).map(|_| client.dial_signer()));
+        let accept_sockets = async {
+            let mut sockets = Vec::new();
+            while sockets.len() < 48 {
+                sockets.push(listener.accept().await.unwrap());
+            }
+        };
+        tokio::select! {
+            _ = dials => panic!("no handshake was answered"),
+            result = timeout(Duration::from_secs(20), accept_sockets) => result.unwrap(),
+        }
+    }
 
     #[tokio::test]
     async fn reaches_a_known_address_although_a_stale_one_accepts_first() {

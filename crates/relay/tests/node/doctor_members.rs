@@ -92,7 +92,7 @@ async fn padding_that_does_not_arrive_confirms_no_downlink() {
 }
 
 #[tokio::test]
-async fn host_that_most_members_refuse_is_unfit() {
+async fn observer_whose_queries_are_refused_is_fit() {
     let members = [Member::Refuses, Member::Refuses, Member::Honest];
-    assert_eq!(run_doctor(&members, "members").await, "failed");
+    assert_eq!(run_doctor(&members, "members").await, "passed");
 }

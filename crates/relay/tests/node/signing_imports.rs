@@ -246,6 +246,18 @@ async fn an_unfinished_first_start_is_completed_only_in_its_own_record_directory
 }
 
 #[tokio::test]
+async fn an_import_elsewhere_ends_an_unfinished_first_start() {
+    let mut node = Network::create(1).nodes.remove(0);
+    node.config.network.standalone = true;
+    node.config.signing_record_directory = Some("first".into());
+    fail_first_start(&node);
+    node.config.signing_record_directory = Some("second".into());
+    run_command(&node, "key import --min-height 0").unwrap();
+    node.config.signing_record_directory = Some("first".into());
+    assert_starts_without_record(&mut node, "does not exist").await;
+}
+
+#[tokio::test]
 async fn another_record_directory_or_link_needs_an_import_that_retires_the_former_record() {
     let (mut node, block) = sign_block(None).await;
     fs::create_dir(node.directory.join("other")).unwrap();

@@ -336,6 +336,8 @@ impl Database {
                 write_database(file, self.sequence + 1, self.database_id, rows)?;
             let former_file = self.is_guarded.then(|| File::options().write(true).open(&self.path));
             let source_file = File::open(&partial_path)?;
+            // The rename sets the change time, and `list_matching_identities` compares the two.
+            _ = source_file.set_modified(SystemTime::now());
             fs::rename(&partial_path, &self.path)?;
             (self.source_file, self.handle) = (Some(source_file), None);
             self.row_checksum = row_checksum;

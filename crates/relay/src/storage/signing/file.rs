@@ -91,11 +91,8 @@ impl RecordPaths {
 
     /// Call it before the key can sign.
     pub fn remove_unused_markers(&self) -> Result<()> {
-        self.remove_reserved_marker().and(self.get_unused_marker().remove())
-    }
-
-    fn remove_reserved_marker(&self) -> Result<()> {
-        self.find_reserved_marker().map_or(Ok(()), |marker| marker.remove())
+        let marker = self.get_unused_marker();
+        marker.remove_reserved().and(marker.remove())
     }
 
     /// No crash after it leaves a marker for another record, or neither a marker nor a record.
@@ -142,7 +139,7 @@ impl RecordFile {
         match plan {
             Plan::Create => paths.reserve_unused_marker()?,
             // A marker that cannot be removed is not valid either, see `is_unused`.
-            _ => _ = paths.remove_unused_markers(),
+            _ => _ = paths.get_unused_marker().remove(),
         }
         let mut state = match plan {
             Plan::Open(state) => state,
@@ -152,7 +149,7 @@ impl RecordFile {
         };
         paths.apply_boot_marker(&mut state);
         file.store_state(&state, true).with_context(|| paths.describe_failure())?;
-        paths.remove_reserved_marker()?;
+        paths.get_unused_marker().remove_reserved()?;
         Ok(Ok((file, state)))
     }
 
