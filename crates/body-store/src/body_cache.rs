@@ -1,6 +1,6 @@
 //! The directory of witness bodies and its index.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -59,6 +59,8 @@ pub struct BodyCache {
     pub(crate) body_count_limit: usize,
     pub(crate) unfinalized_limit_bytes: u64,
     pub(crate) index: Arc<Mutex<Index>>,
+    /// The files outside the index that the start could not delete unverified.
+    pub(crate) duplicates: Mutex<BTreeMap<CommitmentId, Vec<Entry>>>,
     pub(crate) measure_space: Box<MeasureSpace>,
     pub(crate) futile_rounds: Mutex<FutileRounds>,
     /// The commitment store, for whose copy an archive reserves space.
@@ -95,6 +97,7 @@ impl BodyCache {
                 limit_mib => to_bytes(limit_mib),
             },
             index: Arc::default(),
+            duplicates: Mutex::default(),
             measure_space: Box::new(measure_space),
             futile_rounds: Mutex::default(),
             store_path: None,
@@ -127,12 +130,11 @@ impl BodyCache {
             if is_truncated && duplicate != Some(entry) {
                 index.add_suspect(entry.id);
             }
-            let permit_duplicate =
-                |entry| permit_deletion(index.get_role(), entry, false, DeletionReason::Duplicate);
-            duplicate
-                .and_then(permit_duplicate)
-                .into_iter()
-                .for_each(|it| it.delete_file(directory));
+            let Some(duplicate) = duplicate else { continue };
+            match permit_deletion(index.get_role(), duplicate, false, DeletionReason::Duplicate) {
+                Some(permit) => permit.delete_file(directory),
+                None => cache.duplicates.lock().entry(entry.id).or_default().push(duplicate),
+            }
         }
         drop(index);
         cache.update_reserve();

@@ -133,6 +133,7 @@ impl BodyQueue {
     /// attempt is needed.
     pub(crate) fn repair_body(&self, id: CommitmentId) -> bool {
         self.update_finality();
+        self.resolve_duplicates(id);
         let commitment = self.host.find_announcement(&id).map(|it| it.commitment);
         let is_resolved = self.resolve_suspect(id, commitment.as_ref());
         let Some(commitment) = commitment else { return is_resolved };

@@ -1,4 +1,5 @@
-//! Finds the files that another program has removed or truncated, and those without an announcement.
+//! Finds the files that another program has removed or truncated, duplicates, and files without an
+//! announcement.
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -81,7 +82,7 @@ impl BodyQueue {
         while Instant::now() < deadline {
             scan.last_id = self.cache.index.lock().find_next_id(scan.last_id);
             let Some(id) = scan.last_id else { return *scan = FileScan::default() };
-            is_intact &= self.check_file(id);
+            is_intact &= !self.resolve_duplicates(id) & self.check_file(id);
         }
         scan.due_at = Instant::now() + if is_intact { SCAN_STEP_INTERVAL } else { Duration::ZERO };
     }

@@ -37,6 +37,7 @@ mod body_queue;
 mod body_repair;
 mod deletion;
 mod disk_space;
+mod duplicates;
 mod eviction;
 mod file_check;
 mod final_marker;

@@ -586,3 +586,25 @@ fn unknown_role_refuses_a_replica_once_final_bodies_exceed_the_cap() {
     let commitment = Body::build(4, OWN_KEY).announcement.commitment;
     assert!(store.queue.reserve_space(&commitment, BodySource::Peers).is_err());
 }
+
+#[test]
+fn archive_keeps_the_intact_one_of_two_files_of_a_body() {
+    // Without a read, the scan finds them.
+    for (damaged_index, is_read) in [(0, false), (1, false), (1, true)] {
+        let (root, body) = (tempfile::tempdir().unwrap(), Body::build(1, OTHER_KEY));
+        let path = Store::open_as(root.path(), Role::Archive, LIMITS).store_cached_body(&body);
+        let paths =
+            [path.clone(), path.with_file_name(format!("{}-{WITNESS_LEN}-9.cached", body.id))];
+        fs::copy(&paths[0], &paths[1]).unwrap();
+        let file = fs::File::options().write(true).open(&paths[damaged_index]).unwrap();
+        file.write_all_at(&[255], 0).unwrap();
+        let store = Store::open_as(root.path(), Role::Archive, LIMITS);
+        store.core.lock().announcements.insert(body.id, body.announcement);
+        if is_read {
+            store.queue.suspend_body(body.id);
+            store.assert_reports([Report::Unreadable(1)]);
+        }
+        wait_until(|| measure_bodies(&store.directory).unwrap().0 == 1);
+        store.assert_serves(&body);
+    }
+}

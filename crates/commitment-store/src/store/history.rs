@@ -94,6 +94,19 @@ impl CommitmentStore {
         keys.iter().any(|key| self.chain.is_scheduled(key) && self.has_signature(key))
     }
 
+    /// Returns true if [`Self::list_candidate_blocks`] omits blocks at `height`.
+    pub fn has_excess_siblings(&self, height: u64) -> bool {
+        let keys = self.list_known_keys(Heights::from_height(height));
+        keys.iter().any(|key| self.chain.is_scheduled(key) && self.is_excess_sibling(key))
+    }
+
+    /// Returns true if `block` has a proof of equivocation, and no pin or root names a side.
+    pub fn has_undecided_proof(&self, block: BlockId) -> bool {
+        let entry = self.chain.get_scheduled_key(block).and_then(|key| self.table.get_entry(&key));
+        entry.and_then(|it| it.conflict.as_ref()).is_some_and(|it| it.pin.is_none())
+            && self.get_header_root(block).is_none()
+    }
+
     pub(super) fn is_excess_sibling(&self, key: &CommitmentKey) -> bool {
         self.has_unconfirmed_siblings(key, ARCHIVED_SIBLINGS_MAX + 1)
     }

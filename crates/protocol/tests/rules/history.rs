@@ -337,3 +337,95 @@ fn header_without_a_commitment_below_the_oldest_block_is_one_missing_witness() {
     network.advance_time(10_000);
     assert_eq!(network.get_node(2).describe_history().missing_witness_count, Some(1));
 }
+
+fn get_archive_missing_count(network: &Network) -> Option<usize> {
+    network.get_node(2).describe_history().missing_witness_count
+}
+
+/// Returns a network whose archive has stored `block`, and is down.
+fn crash_archive_after(block: &Block) -> Network {
+    let mut network = start_with_archive();
+    network.publish_block(block);
+    network.advance_time(5000);
+    network.crash_node(2);
+    network
+}
+
+#[test]
+fn height_with_too_many_blocks_is_missing_until_its_final_header() {
+    let abandoned = Block::new(PRODUCER, 1, KIB);
+    let mut network = crash_archive_after(&abandoned);
+    let blocks = Vec::from_iter((1..=20).map(|index| abandoned.build_sibling(index)));
+    for block in &blocks {
+        network.publish_block(block);
+        network.advance_time(500);
+    }
+    (0..2).for_each(|node| finalize_height(&mut network, node, 1));
+    network.hosts[2].stored.store.finalized_height = Some(1);
+    network.start_node(2);
+    network.advance_time(30_000);
+    assert_eq!(get_archive_missing_count(&network), Some(1));
+    network.submit_header(2, &blocks[19]);
+    network.advance_time(60_000);
+    assert!(network.hosts[2].stored_bodies.contains_key(&blocks[19].get_commitment_id()));
+    assert_eq!(get_archive_missing_count(&network), Some(0));
+}
+
+#[test]
+fn stored_side_of_an_equivocation_is_missing_until_a_root_decides() {
+    for is_stored_side_final in [true, false] {
+        let stored = Block::new(PRODUCER, 1, KIB);
+        let (mut network, other) = (crash_archive_after(&stored), stored.build_conflict());
+        for node in 0..2 {
+            network.crash_node(node);
+            network.hosts[node].stored = StoredState::default();
+            store_block(&mut network, node, &other);
+        }
+        network.hosts.iter_mut().for_each(|it| it.stored.store.finalized_height = Some(1));
+        (0..3).for_each(|node| network.start_node(node));
+        network.advance_time(30_000);
+        network.submit_header(2, &stored);
+        assert_eq!(get_archive_missing_count(&network), Some(1));
+        let block = if is_stored_side_final { &stored } else { &other };
+        let root = block.get_commitment().witness_root;
+        let header = PostedHeader::new(block.get_header(), Some(root));
+        network.call_node(2, |core, now| core.add_header(now, header));
+        network.advance_time(60_000);
+        // An accepted commitment is never replaced.
+        let expected = match is_stored_side_final {
+            true => (WitnessState::Available, Some(0)),
+            false => (WitnessState::HeaderMismatch, Some(1)),
+        };
+        assert_eq!((network.get_state(2, block), get_archive_missing_count(&network)), expected);
+    }
+}
+
+/// An expected failure: a peer votes for the heights that became final while it was down.
+#[test]
+#[should_panic(expected = "the archive reports 0 without the final block")]
+fn archive_reports_no_zero_if_most_peers_have_missed_the_same_reorg() {
+    let mut network = Network::configure_managed(4);
+    let mut roster = Roster::clone(&Network::build_roster(2, 0..4));
+    roster.nodes[2].is_archive = true;
+    let roster = Arc::new(roster);
+    network.hosts.iter_mut().for_each(|host| host.config.roster = Some(roster.clone()));
+    network.hosts[2].config.is_standalone = false;
+    let (mut network, block) = (network.start(), Block::new(PRODUCER, 1, KIB));
+    network.publish_block(&block.build_sibling(1));
+    network.advance_time(5000);
+    (1..4).for_each(|node| network.crash_node(node));
+    network.publish_block(&block);
+    network.advance_time(1500);
+    finalize_height(&mut network, PRODUCER, 1);
+    (1..4).for_each(|node| network.hosts[node].stored.store.finalized_height = Some(1));
+    [1, 3].into_iter().for_each(|node| network.start_node(node));
+    network.advance_time(10_000);
+    network.crash_node(PRODUCER);
+    network.start_node(2);
+    network.advance_time(30_000);
+    assert!(
+        network.hosts[2].stored_bodies.contains_key(&block.get_commitment_id())
+            || get_archive_missing_count(&network) != Some(0),
+        "the archive reports 0 without the final block"
+    );
+}

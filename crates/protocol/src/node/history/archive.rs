@@ -4,6 +4,8 @@
 //! The archive cannot tell which of them is the chain's, so it stores all. A height is complete once it is
 //! surveyed, has a block, and each of its blocks has a file.
 
+use std::collections::BTreeMap;
+
 use rangemap::RangeInclusiveSet;
 use witness_commitment::CommitmentId;
 use witness_commitment_store::BodyState;
@@ -20,6 +22,9 @@ pub(super) struct Archive {
     known_heights: RangeInclusiveSet<u64>,
     /// The heights with a signed block. Any range read can add a header, which shows no block.
     signed_heights: RangeInclusiveSet<u64>,
+    /// The heights whose files may lack the chain's witness although `backfill` cannot fetch it: they have
+    /// too many blocks, or a stored side of an equivocation. A final header, with its epoch, can exclude that.
+    ambiguous_heights: BTreeMap<u64, Option<(u64, BlockId)>>,
 }
 
 impl<S: ChunkScheme> Node<S> {
@@ -63,7 +68,8 @@ impl<S: ChunkScheme> Node<S> {
         stored.map(|id| id.height).chain(heights.first().map(|it| *it.start())).min()
     }
 
-    /// Counts the known blocks without a file, and the final heights above the oldest signed block that have none.
+    /// Counts the known blocks without a file, the final heights above the oldest signed block that have none,
+    /// and the ambiguous final heights.
     /// Returns `None` instead of 0 while the peers may know further blocks.
     pub(super) fn count_missing_witnesses(&self) -> Option<usize> {
         let Some(archive) = &self.history.archive else { return Some(0) };
@@ -85,6 +91,11 @@ impl<S: ChunkScheme> Node<S> {
                 count = count.saturating_add((gap.end() - gap.start()) as usize).saturating_add(1);
             }
         }
+        let epoch = self.get_chain_view().epoch;
+        let ambiguous = (archive.ambiguous_heights.iter()).filter(|(height, header)| {
+            Some(**height) <= finalized_height && header.is_none_or(|it| it.0 != epoch)
+        });
+        count = count.saturating_add(ambiguous.count());
         (count > 0 || self.store.is_survey_complete()).then_some(count)
     }
 
@@ -96,7 +107,15 @@ impl<S: ChunkScheme> Node<S> {
     pub(in crate::node) fn update_backfill(&mut self, now: Timestamp, height: u64) {
         let Some(mut archive) = self.history.archive.take() else { return };
         let mut blocks = self.store.list_candidate_blocks(height);
-        match blocks.is_empty() {
+        let has_excess_siblings = self.store.has_excess_siblings(height);
+        let is_disputed =
+            |block| self.store.has_undecided_proof(block) && self.is_block_stored(block);
+        if has_excess_siblings || blocks.iter().copied().any(is_disputed) {
+            archive.ambiguous_heights.entry(height).or_default().take_if(|it| is_disputed(it.1));
+        } else {
+            archive.ambiguous_heights.remove(&height);
+        }
+        match blocks.is_empty() && !has_excess_siblings {
             true => archive.known_heights.remove(height..=height),
             false => archive.known_heights.insert(height..=height),
         }
@@ -129,9 +148,13 @@ impl<S: ChunkScheme> Node<S> {
         let block = BlockId { height: header.height, block_hash: header.block_hash };
         // An earlier header of the same call may not be in the backfill yet.
         self.update_backfill(now, block.height);
+        let epoch = self.get_chain_view().epoch;
         if let Some(archive) = &mut self.history.archive {
             let is_final = Some(block.height) <= self.store.get_finalized_height();
             archive.backfill.record_header(Replacement { block, is_final });
+            if let Some(final_header) = archive.ambiguous_heights.get_mut(&block.height) {
+                *final_header = is_final.then_some((epoch, block));
+            }
             self.update_backfill(now, block.height);
         }
     }
