@@ -33,8 +33,8 @@ After a loss, the wait for every node and the refusal at a peer's final heights 
 
 - **A plain timeout** contradicts `no_sequence_of_commands_lets_nodes_that_know_of_their_loss_sign_again`, and would sign after the likeliest mistake: `key import --min-height 0` for a lost record.
 - **Trusting only records that were never imported** leaves the bug in a real restore, where every record is replaced.
-- **Kept:** both waits end after 10 s if the records are *credible*. A record is, unless it is missing, or is empty and comes from `--min-height 0`. A relay checks that every second.
-  A separate signer's records count as credible, because the relay's loss says nothing about them.
+- **Kept:** both waits end after 10 s if the records are *credible*. A record is, unless it is missing, or has signed no new block since `--min-height 0`. A relay checks that every second.
+  A separate signer's records first counted as credible, because the relay's loss says nothing about them. That was wrong ([bug 397](bugs/bug-397-incredible-record-signs-after-timeout.md)).
 
 Accepting needs no record, but only a block that the validator cannot have read: one above its highest header in the first second. Below that, the wait stays without a timeout.
 Confirming the heights at the timeout was the first plan. A restored peer with a lower header would then count as ready, and release the old heights of its neighbors. So the heights stay unconfirmed, as after `force-ready`.

@@ -41,7 +41,7 @@ mod tombstones;
 mod unscheduled;
 
 pub use interface::*;
-pub use record::{CommitmentKey, Restored, StoreRecord};
+pub use record::{CommitmentKey, RecoveryProgress, Restored, StoreRecord};
 pub use store::CommitmentStore;
 pub use tombstones::TombstoneBatch;
 pub use witness_api_types::{

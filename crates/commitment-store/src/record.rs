@@ -53,6 +53,15 @@ impl From<CommitmentKey> for Header {
     }
 }
 
+/// How far the recovery from one loss has come. A restart continues from there.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryProgress {
+    /// The validator has read no block from this height on before the loss. `None` until that is known.
+    pub first_new_height: Option<u64>,
+    /// The wait for every node has timed out.
+    pub is_overdue: bool,
+}
+
 /// One durable write. [`Restored::apply_record`] defines its effect.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -100,6 +109,8 @@ pub enum StoreRecord {
     CaughtUpFromEmpty,
     /// The store is a copy, or replaces one that was lost. It and the two above replace each other.
     DataLost,
+    /// Replaces `DataLost` once the copy's pins and roots are removed. It and those three replace each other.
+    Recovering(RecoveryProgress),
     /// The heights at which the node may have signed before its disk was emptied, and for which its
     /// peers have yet to supply all that they have seen.
     UnrecoveredHeights(Vec<RangeInclusive<u64>>),
@@ -145,6 +156,8 @@ pub struct Restored {
     /// Applies only with `has_caught_up`.
     pub was_empty: bool,
     pub has_lost_data: bool,
+    /// `None` unless an earlier start has handled the latest loss.
+    pub recovery_progress: Option<RecoveryProgress>,
     pub unrecovered_heights: Vec<RangeInclusive<u64>>,
     pub surveyed_heights: Vec<RangeInclusive<u64>>,
     /// Each with its epoch.
@@ -154,10 +167,12 @@ pub struct Restored {
 impl Restored {
     /// Returns the records that remove from a copy of the store each pin and open root that has no
     /// choice. The validator may have corrected them since, and a later start no longer knows the copy
-    /// as one. Also removes those pins from `self`.
+    /// as one. Also removes those pins from `self`. Only the first start after a loss removes any.
     pub(crate) fn remove_outdated_selections(&mut self) -> Vec<StoreRecord> {
-        let is_outdated =
-            |key: &CommitmentKey| self.has_lost_data && !self.commitments.contains_key(key);
+        if !self.has_lost_data || self.recovery_progress.is_some() {
+            return Vec::new();
+        }
+        let is_outdated = |key: &CommitmentKey| !self.commitments.contains_key(key);
         let mut records = Vec::new();
         for (key, _) in self.pins.extract_if(.., |key, _| is_outdated(key)) {
             let build_record = match self.late_equivocation_keys.contains(&key) {
@@ -173,6 +188,7 @@ impl Restored {
                 && is_outdated(&it.get_header().into())
         });
         records.extend(headers.map(|it| StoreRecord::Header(it.get_header().into())));
+        records.push(StoreRecord::Recovering(*self.recovery_progress.insert(Default::default())));
         records
     }
 
@@ -202,10 +218,18 @@ impl Restored {
             StoreRecord::SurveyedHeights(heights) => self.surveyed_heights = heights,
             StoreRecord::FinalTurn { epoch, turn } => self.final_turns.push((epoch, turn)),
             StoreRecord::CaughtUp | StoreRecord::CaughtUpFromEmpty => {
-                (self.has_caught_up, self.has_lost_data) = (true, false);
+                (self.has_caught_up, self.has_lost_data, self.recovery_progress) =
+                    (true, false, None);
                 self.was_empty = record == StoreRecord::CaughtUpFromEmpty;
             }
-            StoreRecord::DataLost => (self.has_caught_up, self.has_lost_data) = (false, true),
+            StoreRecord::DataLost => {
+                (self.has_caught_up, self.has_lost_data, self.recovery_progress) =
+                    (false, true, None);
+            }
+            StoreRecord::Recovering(progress) => {
+                (self.has_caught_up, self.has_lost_data) = (false, true);
+                self.recovery_progress = Some(progress);
+            }
             StoreRecord::View(ChainView { epoch, turns, finalized_height, roster_version }) => {
                 (self.epoch, self.schedule) = (epoch, turns);
                 (self.finalized_height, self.roster_version) = (finalized_height, roster_version);

@@ -56,6 +56,8 @@ impl Run {
             let is_lagging = node == HOLDER && run.is_holder_lagging;
             run.network.hosts[node].disk.schedule =
                 run.build_schedule(if is_lagging { 10 } else { LAST_HEIGHT });
+            // This draw keeps the run of each seed.
+            _ = run.random.random_bool(0.15);
             run.network.start_node(node);
         }
         run.network.wait_until(|network| (0..node_count).all(|node| network.is_ready(node)));

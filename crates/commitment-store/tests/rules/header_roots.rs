@@ -361,3 +361,22 @@ fn root_in_a_copy_of_the_store_releases_no_witness_before_the_current_view() {
     post_root(&mut network, 1, &block);
     assert_delivers(&network, 1, &block);
 }
+
+#[test]
+fn root_that_is_posted_after_a_loss_survives_restarts_during_the_recovery() {
+    let (mut network, conflict) = (Network::configure_line(2).start(), sign_conflict(1));
+    network.crash_node(0);
+    network.restore_node(1, network.hosts[1].disk.clone());
+    network.start_node(1);
+    post_root(&mut network, 1, &sign_block(1));
+    network.advance_time(5000);
+    network.crash_node(1);
+    (0..2).for_each(|node| network.start_node(node));
+    network.update_schedule(1, &build_update(1, 1, 10, PRODUCER));
+    network.advance_time(5000);
+    assert!(network.hosts[1].disk.has_caught_up);
+    network.restart_node(1);
+    network.inject_announcement(0, 1, conflict);
+    network.advance_time(1000);
+    assert!(!network.is_accepted(1, &conflict));
+}

@@ -139,9 +139,9 @@ impl Signers {
         flush_records(&self.records).await;
     }
 
-    /// A signer process has a disk of its own, so a loss at this relay says nothing against its records.
+    /// A signer process does not report how its records were imported, so they are not credible.
     pub(crate) fn has_credible_records(&self) -> bool {
-        self.records.values().all(|record| record.is_credible())
+        self.client.is_none() && self.records.values().all(|record| record.is_credible())
     }
 
     pub(crate) fn list_producers(&self) -> Vec<PublicKey> {

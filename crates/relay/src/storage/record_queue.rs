@@ -110,7 +110,10 @@ impl RecordQueue {
                 StoreRecord::LastEvidenceId(_) => vec!["last_evidence_id".to_owned()],
                 StoreRecord::UnscheduledHeights(_) => vec!["unscheduled_heights".to_owned()],
                 StoreRecord::UnrecoveredHeights(_) => vec!["unrecovered_heights".to_owned()],
-                StoreRecord::CaughtUp | StoreRecord::CaughtUpFromEmpty | StoreRecord::DataLost => {
+                StoreRecord::CaughtUp
+                | StoreRecord::CaughtUpFromEmpty
+                | StoreRecord::DataLost
+                | StoreRecord::Recovering(_) => {
                     vec![CATCH_UP_KEY.to_owned()]
                 }
                 StoreRecord::SurveyedHeights(_) => vec!["surveyed_heights".to_owned()],

@@ -9,7 +9,7 @@ use rustix::process::Signal;
 use witness_client::types::PostedHeader;
 
 use crate::durability::run_command;
-use crate::signer::try_publish;
+use crate::signer::{TestSigner, try_publish};
 use crate::signing_records::{remove_records, replace_with_empty_record, sign_block};
 use crate::support::peer::TestPeer;
 use crate::support::*;
@@ -158,4 +158,39 @@ async fn assert_restored_network_continues(is_record_lost: bool) {
         .await;
     running[0].publish_witness(&block).await.unwrap();
     join_all(running.iter().map(|node| node.assert_delivers(&block))).await;
+}
+
+/// Five of six relays restart without their stores, and the signer with a record from `min_height`.
+/// Returns whether the key signs within 20 s.
+async fn signs_in_restored_network_with_signer(min_height: u64) -> bool {
+    let (mut network, block) = (Network::create_managed(6, &["eu"]), Block::generate(1, 10));
+    let mut signer = TestSigner::create(&mut network, 1);
+    signer.restart().await;
+    network.start_all().await;
+    signer.kill_process();
+    remove_records(&signer.directory);
+    signer.run_command(&format!("key import --min-height {min_height}")).unwrap();
+    signer.restart().await;
+    for node in &mut network.nodes {
+        node.stop().await;
+        fs::remove_dir_all(node.get_data_directory()).unwrap();
+    }
+    for node in &mut network.nodes[..5] {
+        node.start().await;
+        node.client.put_schedule(&build_schedule()).await.unwrap();
+    }
+    tokio::time::sleep(Duration::from_secs(20)).await;
+    try_publish(&network[0], &block).await.0 == 200
+}
+
+#[tokio::test]
+async fn restored_network_signs_nothing_with_a_signer_whose_record_is_declared_unused() {
+    assert!(!signs_in_restored_network_with_signer(0).await);
+}
+
+/// An expected failure: a signer does not report whether its records are credible.
+#[tokio::test]
+#[should_panic(expected = "the key signs nothing")]
+async fn restored_network_continues_with_a_signer_while_one_node_is_down() {
+    assert!(signs_in_restored_network_with_signer(1).await, "the key signs nothing");
 }

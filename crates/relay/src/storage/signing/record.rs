@@ -143,8 +143,7 @@ impl SigningRecord {
 
     /// Returns false without a record, or if it rests only on the statement that the key has never signed.
     pub(crate) fn is_credible(&self) -> bool {
-        self.read_state(|state| !state.header.is_declared_unused || !state.entries.is_empty())
-            .unwrap_or(false)
+        self.read_state(|state| !state.header.is_declared_unused).unwrap_or(false)
     }
 
     /// See [`SignedState::find_unrecorded_block`].

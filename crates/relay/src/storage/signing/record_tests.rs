@@ -146,3 +146,19 @@ fn refresh_that_hangs_is_reported_and_a_waiting_block_counts_as_signed() {
     });
     assert_eq!(results, (true, true));
 }
+
+#[test]
+fn record_that_is_declared_unused_becomes_credible_only_by_a_first_signature() {
+    let directory = tempfile::tempdir().unwrap();
+    drop(open_record(directory.path(), "a"));
+    // The second import keeps the entries, as one over a restored backup does.
+    for height in [1, 3] {
+        build_config(directory.path(), "a").import_record(None, None, Some(0)).unwrap();
+        let record = open_record(directory.path(), "a");
+        record.record_commitment(build_commitment(height, 1), None, true).unwrap();
+        assert!(!record.is_credible(), "height is {height}");
+        record.record_commitment(build_commitment(height + 1, 1), None, false).unwrap();
+        drop(record);
+        assert!(open_record(directory.path(), "a").is_credible(), "height is {height}");
+    }
+}

@@ -30,6 +30,7 @@ pub(super) struct Header {
     /// The number of exports that have led to this record. It tells a later export from an earlier one.
     pub export_count: u64,
     /// The latest import had no file and a `min_height` of 0, which is the likeliest wrong one after a loss.
+    /// Only a first signature clears it, because that has then passed a complete catch-up.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_declared_unused: bool,
 }
@@ -132,7 +133,9 @@ impl SignedState {
             .collect();
         let pruned_height =
             self.header.pruned_height.max(pruned_blocks.last().map(|block| block.height));
-        Update { entry, header: Header { pruned_height, ..self.header }, pruned_blocks }
+        let is_declared_unused = self.header.is_declared_unused && entry.is_repeat;
+        let header = Header { pruned_height, is_declared_unused, ..self.header };
+        Update { entry, header, pruned_blocks }
     }
 
     pub fn encode_update(&self, update: &Update) -> Changes {
