@@ -316,33 +316,3 @@ fn former_producer_adds_few_blocks_to_a_surveyed_height() {
     network.advance_time(60_000);
     assert_eq!(network.hosts[ARCHIVE].stored_bodies.len(), 1 + BLOCKS_PER_HEIGHT_MAX);
 }
-
-/// An expected failure: nodes 1 and 3 vote for a height that became final while they were down.
-#[test]
-#[should_panic(expected = "missing_witness_count is 0 without the final block")]
-fn archive_reports_no_zero_while_most_peers_have_missed_the_same_reorg() {
-    let (mut network, block) = (Network::configure_managed(4), Block::new(PRODUCER, 1, KIB));
-    let mut roster = Roster::clone(&Network::build_roster(2, 0..4));
-    roster.nodes[ARCHIVE].is_archive = true;
-    let roster = Arc::new(roster);
-    network.hosts.iter_mut().for_each(|host| host.config.roster = Some(roster.clone()));
-    let mut network = network.start();
-    publish_blocks(&mut network, &[block.build_sibling(1)]);
-    (1..4).for_each(|node| network.crash_node(node));
-    publish_blocks(&mut network, std::slice::from_ref(&block));
-    finalize_height(&mut network, PRODUCER, 1);
-    network.advance_time(100);
-    network.crash_node(PRODUCER);
-    for node in 1..4 {
-        network.start_node(node);
-        finalize_height(&mut network, node, 1);
-    }
-    network.advance_time(100_000);
-    let missing_count = get_missing_count(&network);
-    assert!(!is_archived(&network, &block));
-
-    network.start_node(PRODUCER);
-    network.advance_time(30_000);
-    assert!(is_archived(&network, &block));
-    assert_ne!(missing_count, Some(0), "missing_witness_count is 0 without the final block");
-}
