@@ -6,7 +6,7 @@
 
 **Cause.** The previous roster admits its nodes until the change is final. A relay without a validator estimates the height from live witnesses, but never had a finality. One whose validator had stopped kept its last.
 
-**Fix.** The same estimate, the lowest live height of 10 s, counts as the finality for admission. It is stored with the rosters, and a rollback lowers it.
+**Fix.** The same estimate, the lowest live height of 10 s, counts as the finality for admission. It is stored with the rosters, and a rollback lowers it. [Bug 457](bug-457-future-heights-refuse-a-member.md) replaced this estimate.
 
 **Cost.** Such a relay may refuse the node before the change is final. The authorities have signed the removal, and relays with a validator still wait.
 

@@ -37,7 +37,7 @@ pub use limits::{
     ROSTER_NODES_MAX, ROSTER_SIGNATURES_MAX, UPLINK_MBIT_MAX, WITNESS_MIB_MAX,
 };
 pub use peers::Peers;
-pub use rosters::{ReplacedLimit, Rosters, StoredRosters, WitnessLimitMap};
+pub use rosters::{ReplacedLimit, Rosters, StoredRosters, WitnessHeight, WitnessLimitMap};
 pub use stored_addresses::{AdvertisedAddress, StoredAddresses, StoredAnnouncement};
 pub use witness_api_types::{
     IndexCache, PeerRole, Roster, RosterError, RosterNode, is_valid_address,

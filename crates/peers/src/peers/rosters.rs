@@ -102,8 +102,8 @@ impl Peers {
 
     /// Reports the height of a new, live witness of a scheduled producer. A node without headers
     /// follows roster changes by these heights.
-    pub fn record_witness_height(&mut self, now: Timestamp, height: u64) {
-        if self.rosters.record_witness_height(now, height) {
+    pub fn record_witness_height(&mut self, now: Timestamp, witness: WitnessHeight) {
+        if self.rosters.record_witness_height(now, witness) {
             self.apply_rosters();
         }
     }

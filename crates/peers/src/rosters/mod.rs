@@ -1,5 +1,6 @@
 //! The previous, the active and the pending rosters, and the height at which each applies.
 
+mod height_estimate;
 mod witness_limits;
 
 use std::collections::BTreeMap;
@@ -9,11 +10,11 @@ use serde::{Deserialize, Serialize};
 use witness_commitment::PublicKey;
 use witness_primitives::{SECOND_US, Timestamp};
 
+use self::height_estimate::HeightEstimate;
+pub use self::height_estimate::WitnessHeight;
 use crate::limits::PENDING_ROSTERS_MAX;
 use crate::{Roster, RosterError, RosterNode, StoredAddresses};
 
-/// A node without headers takes the lowest new witness of this period as the chain's height.
-const HEIGHT_WINDOW_US: u64 = 10 * SECOND_US;
 /// A node counts as one without headers once its validator has reported no new height for this long.
 const REPORTED_HEIGHT_LIFETIME_US: u64 = 300 * SECOND_US;
 
@@ -60,9 +61,6 @@ pub struct StoredRosters {
     /// The highest version that was active before a rollback.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     rolled_back_version: Option<u64>,
-    /// What a node without headers takes as the finalized height, for admission only.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    estimated_final_height: Option<u64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     replaced_limit: Option<ReplacedLimit>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -110,10 +108,8 @@ impl StoredRosters {
     /// Takes `height` as the chain's last after a rollback. Returns true if the known one was higher.
     pub fn lower_height(&mut self, height: u64) -> bool {
         let next_height = height.saturating_add(1);
-        let is_estimate_lowered = self.estimated_final_height > Some(height);
-        self.estimated_final_height = self.estimated_final_height.min(Some(height));
         if next_height >= self.next_height {
-            return is_estimate_lowered;
+            return false;
         }
         let active_version = self.get_roster_at(self.next_height).map(|roster| roster.version);
         self.rolled_back_version = self.rolled_back_version.max(active_version);
@@ -207,8 +203,10 @@ impl StoredRosters {
 pub struct Rosters {
     stored: StoredRosters,
     default_max_witness_bytes: u64,
-    /// The start of the current period, and its lowest witness height.
-    height_window: Option<(Timestamp, u64)>,
+    height_estimate: HeightEstimate,
+    /// What a node without headers takes as the finalized height, for admission only. It is not
+    /// stored, and a reported finality discards it, so that either corrects a wrong one.
+    estimated_final_height: Option<u64>,
     height_reported_at: Option<Timestamp>,
     finalized_height: Option<u64>,
     /// What a private node's peers report. Unless it is empty, it replaces the rosters' limits.
@@ -224,7 +222,8 @@ impl Rosters {
         Self {
             stored,
             default_max_witness_bytes,
-            height_window: None,
+            height_estimate: HeightEstimate::default(),
+            estimated_final_height: None,
             height_reported_at: None,
             finalized_height: None,
             reported_limits: WitnessLimitMap::new(),
@@ -297,7 +296,8 @@ impl Rosters {
     pub(crate) fn set_height(&mut self, now: Timestamp, height: u64) -> bool {
         let next_height = height.saturating_add(1);
         if next_height > self.stored.next_height {
-            (self.height_reported_at, self.height_window) = (Some(now), None);
+            (self.height_reported_at, self.height_estimate) =
+                (Some(now), HeightEstimate::default());
         }
         self.stored.advance_height(next_height)
     }
@@ -305,14 +305,23 @@ impl Rosters {
     /// Returns true if that changes which rosters admit their nodes.
     pub(crate) fn set_finalized_height(&mut self, height: Option<u64>) -> bool {
         let previous_count = self.list_admitting().len();
-        self.finalized_height = height;
+        if std::mem::replace(&mut self.finalized_height, height) != height {
+            self.discard_estimate();
+        }
+        self.list_admitting().len() != previous_count
+    }
+
+    /// Returns true if that changes which rosters admit their nodes.
+    fn discard_estimate(&mut self) -> bool {
+        let previous_count = self.list_admitting().len();
+        (self.height_estimate, self.estimated_final_height) = Default::default();
         self.list_admitting().len() != previous_count
     }
 
     /// Lists the rosters from the one that applies at the finalized height. An earlier one stays
     /// stored, because a rollback makes it apply again.
     fn list_admitting(&self) -> &[Arc<Roster>] {
-        let height = self.finalized_height.max(self.stored.estimated_final_height);
+        let height = self.finalized_height.max(self.estimated_final_height);
         let index = height.and_then(|height| self.stored.find_effective(height));
         &self.stored.rosters[index.unwrap_or(0)..]
     }
@@ -325,24 +334,17 @@ impl Rosters {
     /// See [`StoredRosters::lower_height`].
     pub(crate) fn lower_height(&mut self, now: Timestamp, height: u64) -> bool {
         // Witnesses of the abandoned branch must not yield an estimate.
-        (self.height_reported_at, self.height_window) = (Some(now), None);
-        self.stored.lower_height(height)
+        self.height_reported_at = Some(now);
+        self.discard_estimate() | self.stored.lower_height(height)
     }
 
-    /// Returns true if another roster took effect, or one stopped admitting its nodes. The lowest
-    /// height of a whole period counts, so that a signer of future heights cannot move it while the
-    /// current producer publishes.
-    pub(crate) fn record_witness_height(&mut self, now: Timestamp, height: u64) -> bool {
+    /// Returns true if another roster took effect, or one stopped admitting its nodes.
+    pub(crate) fn record_witness_height(&mut self, now: Timestamp, witness: WitnessHeight) -> bool {
         if self.height_reported_at.is_some_and(|at| now < at + REPORTED_HEIGHT_LIFETIME_US) {
             return false;
         }
-        let (started_at, lowest) = self.height_window.get_or_insert((now, height));
-        *lowest = height.min(*lowest);
-        if now < *started_at + HEIGHT_WINDOW_US {
-            return false;
-        }
-        let (lowest, next_height) = (*lowest, lowest.saturating_add(1));
-        self.height_window = Some((now, height));
+        let Some(height) = self.height_estimate.record_witness(now, witness) else { return false };
+        let next_height = height.saturating_add(1);
         // An estimate starts only the next roster, so that a wrong one cannot start later ones.
         let mut heights = self.stored.rosters.iter().map(|roster| roster.effective_height);
         let pending_height = heights.find(|height| *height > self.stored.next_height);
@@ -350,8 +352,8 @@ impl Rosters {
             pending_height.is_some_and(|it| it <= next_height && self.stored.advance_height(it));
         // No validator reports a finality to this node, so a removal would otherwise never be final.
         let (previous_count, final_height) =
-            (self.list_admitting().len(), Some(lowest.min(self.stored.next_height)));
-        self.stored.estimated_final_height = self.stored.estimated_final_height.max(final_height);
+            (self.list_admitting().len(), Some(height.min(self.stored.next_height)));
+        self.estimated_final_height = self.estimated_final_height.max(final_height);
         has_advanced || self.list_admitting().len() != previous_count
     }
 

@@ -1,6 +1,31 @@
 use std::sync::Arc;
 
+use witness_peers::WitnessHeight;
+
 use crate::harness::*;
+
+/// Reports a live witness. Signer `n` has the heights from `1000 * n` to `1000 * n + 999`.
+fn record_witness(host: &mut Host, height: u64) {
+    let signer = get_identity(height as usize / 1000);
+    let previous_turn_end = (height / 1000 * 1000).checked_sub(1);
+    host.peers.record_witness_height(host.now, WitnessHeight { height, signer, previous_turn_end });
+}
+
+/// Reports one of `heights` every 2 s, each followed by `hostile_height`.
+fn publish_witnesses(host: &mut Host, heights: std::ops::Range<u64>, hostile_height: Option<u64>) {
+    for height in heights {
+        host.run_for(2 * SECOND_US);
+        record_witness(host, height);
+        hostile_height.into_iter().for_each(|height| record_witness(host, height));
+    }
+}
+
+/// Starts a node whose pending roster removes node 4 at `effective_height`.
+fn start_with_removal(effective_height: u64) -> Host {
+    let mut host = Host::start(build_config(5));
+    host.apply_roster(build_roster(2, effective_height, 0..4)).unwrap();
+    host
+}
 
 fn limit_witnesses(roster: Roster, max_witness_mib: u64) -> Roster {
     Roster { max_witness_mib: Some(max_witness_mib), ..roster }
@@ -118,8 +143,8 @@ fn node_without_headers_follows_the_current_producer_only() {
     let mut publish_heights = |heights: std::ops::Range<u64>| {
         for height in heights {
             host.run_for(2 * SECOND_US);
-            host.peers.record_witness_height(host.now, 10_000 + height);
-            host.peers.record_witness_height(host.now, height);
+            record_witness(&mut host, 10_000 + height);
+            record_witness(&mut host, height);
         }
         host.get_active_version()
     };
@@ -135,18 +160,98 @@ fn node_without_headers_refuses_a_removed_node_until_a_rollback() {
         host.apply_roster(build_roster(2, effective_height, 0..4)).unwrap();
         for height in 80..115 {
             host.run_for(2 * SECOND_US);
-            host.peers.record_witness_height(host.now, height);
+            record_witness(&mut host, height);
             assert!(
                 height > effective_height || host.peers.get_rosters().is_admitted(&get_identity(4))
             );
         }
         assert!(!host.is_admitted(4), "effective_height is {effective_height}");
-        let stored = host.peers.get_rosters().get_stored().clone();
-        let mut restarted = Peers::new(host.now, build_config(5), stored);
-        assert!(!restarted.get_rosters().is_admitted(&get_identity(4)));
-        restarted.lower_height(host.now, 99);
-        assert_eq!(restarted.get_rosters().is_admitted(&get_identity(4)), effective_height > 0);
+        host.take_outputs();
+        host.restart();
+        publish_witnesses(&mut host, 115..122, None);
+        assert!(!host.is_admitted(4), "effective_height is {effective_height}");
+        host.peers.lower_height(host.now, 99);
+        assert!(effective_height == 0 || host.is_admitted(4));
+        host.peers.set_finalized_height(Some(99));
+        assert_eq!(host.is_admitted(4), effective_height > 0);
     }
+}
+
+#[test]
+fn signer_of_a_later_turn_does_not_advance_the_estimate_while_the_chain_halts() {
+    for first_height in [1, 1_001, 1_980] {
+        let mut host = start_with_removal(2_000);
+        publish_witnesses(&mut host, first_height..first_height + 8, None);
+        for round in 0..3 {
+            publish_witnesses(&mut host, 2_100..2_240, None);
+            assert!(host.is_admitted(4), "first_height is {first_height}");
+            assert_eq!(host.get_active_version(), 1);
+            record_witness(&mut host, first_height + 8 + round);
+        }
+    }
+}
+
+#[test]
+fn signer_of_a_past_turn_does_not_delay_the_estimate() {
+    let mut host = start_with_removal(1_005);
+    publish_witnesses(&mut host, 990..1_020, Some(3));
+    assert!(!host.is_admitted(4));
+    assert_eq!(host.get_active_version(), 2);
+}
+
+#[test]
+fn estimate_passes_a_missed_turn_with_a_second_signer_or_after_the_timeout() {
+    for heights in [1_995..2_015, 1_100..1_265] {
+        let mut host = start_with_removal(1_005);
+        publish_witnesses(&mut host, 1..10, None);
+        publish_witnesses(&mut host, heights, Some(3));
+        assert!(!host.is_admitted(4));
+    }
+}
+
+#[test]
+fn finality_or_restart_discards_a_wrong_estimate() {
+    let corrections: [fn(&mut Host); 2] =
+        [|host| host.peers.set_finalized_height(Some(3)), Host::restart];
+    for correct_estimate in corrections {
+        let mut host = start_with_removal(500);
+        publish_witnesses(&mut host, 600..620, None);
+        assert!(!host.is_admitted(4));
+        host.take_outputs();
+        correct_estimate(&mut host);
+        assert!(host.is_admitted(4));
+    }
+}
+
+/// An expected failure: nothing contradicts the current producer at a node without headers.
+#[test]
+#[should_panic(expected = "the node is refused early")]
+fn current_producer_does_not_advance_the_estimate_within_its_turn() {
+    let mut host = start_with_removal(500);
+    publish_witnesses(&mut host, 1..4, None);
+    publish_witnesses(&mut host, 600..620, None);
+    assert!(host.is_admitted(4), "the node is refused early");
+}
+
+/// An expected failure: a node that has just started knows no height that contradicts the signer.
+#[test]
+#[should_panic(expected = "the node is refused early")]
+fn signer_of_a_later_turn_does_not_set_the_first_estimate() {
+    let mut host = start_with_removal(2_000);
+    publish_witnesses(&mut host, 2_100..2_120, None);
+    assert!(host.is_admitted(4), "the node is refused early");
+}
+
+/// An expected failure: after a start, it looks like a halted chain and a signer of a later turn.
+#[test]
+#[should_panic(expected = "the node is still admitted")]
+fn signer_of_a_past_turn_does_not_delay_the_estimate_after_a_start() {
+    let mut host = start_with_removal(1_005);
+    publish_witnesses(&mut host, 1_100..1_130, Some(3));
+    let is_admitted = host.is_admitted(4);
+    publish_witnesses(&mut host, 1_130..1_265, Some(3));
+    assert!(!host.is_admitted(4), "the delay exceeds 330 s");
+    assert!(!is_admitted, "the node is still admitted");
 }
 
 #[test]
@@ -156,7 +261,7 @@ fn witness_heights_do_not_move_a_node_with_headers() {
     host.peers.set_height(host.now, 5);
     for height in 10_000..10_030 {
         host.run_for(2 * SECOND_US);
-        host.peers.record_witness_height(host.now, height);
+        record_witness(&mut host, height);
     }
     assert_eq!(host.get_active_version(), 1);
 }

@@ -1,6 +1,7 @@
 //! Passes each received frame to its component, and charges the sender for it.
 
 use witness_commitment::CommitmentId;
+use witness_peers::WitnessHeight;
 use witness_primitives::{FrameClass, PeerKey};
 use witness_wire::{
     Announce, Extensions, Hello, Offer, Progress, RECORD_OVERHEAD_LEN, Request, get_frame_len,
@@ -153,7 +154,13 @@ impl<S: ChunkScheme> Node<S> {
         let is_live = self.transfers.receive_announce(now, peer, id, announce, &self.store);
         if is_live {
             self.witness_height = Some(id.height);
-            self.peers.record_witness_height(now, id.height);
+            let (height, signer) = (id.height, commitment.producer);
+            let turns = self.get_schedule().get_turns();
+            let earlier_turns = &turns[..turns.partition_point(|it| it.last_height < height)];
+            let previous_turn_end =
+                earlier_turns.iter().rfind(|it| it.producer != signer).map(|it| it.last_height);
+            let witness = WitnessHeight { height, signer, previous_turn_end };
+            self.peers.record_witness_height(now, witness);
             // Before catch-up, a peer could announce an old witness as a new one.
             if class == FrameClass::Useful && self.store.get_waiting_for().is_none() {
                 self.peers.end_replaced_limit(id.height);
