@@ -101,4 +101,5 @@ Figures with * preceded the order of absent chunks, below. The false round trips
   If all lie, the producer has no evidence. Stall reports could be one, but they come from nodes that dial it.
 - Peers that all begin to trickle just before the producer's last chunks still make a block late with some seeds ([host queues](host-queues.md#a-producer-without-spare-neighbors)).
 - A quorum is at least three. If at most two recipients are honest and most trickle their offers, they keep a scatter open for up to about 10 s, and can hold blocks back meanwhile.
-- A holder just above the limit of a trickle makes a read take 6 s, or 16 times its link time, if no other peer offers the witness.
+- A holder just above the limit of a trickle makes a read take 6 s, or 16 times its link time, if no other peer offers the witness. If only a fetch by a peer would find another holder, it is 24 s, or 64 times ([353](bugs/bug-353-slow-holder-makes-all-nodes-fetch.md)).
+- A holder that backdates its frames hides its trickle ([354](bugs/bug-354-backdated-frames-hide-trickle.md)).

@@ -10,5 +10,6 @@
 It keeps its priority, and later downloads no longer wait for it. A holder whose page arrives later joins the open downloads of a range.
 
 **Cost.** Where the only holder is really that slow, the reader's neighbors fetch the witness too, within their budgets for such downloads. A holder that stays just above the limit still makes a read take 6 s, or 16 times its link time.
+[Bug 353](bug-353-slow-holder-makes-all-nodes-fetch.md) has since lowered the limit for those fetches.
 
 **Tests.** `old_witness_is_fetched_through_another_peer_if_its_holder_trickles` and `holder_whose_page_arrives_second_joins_an_open_prefetch` in `crates/protocol/tests/rules/false_claims.rs`.

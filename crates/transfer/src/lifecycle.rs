@@ -126,9 +126,14 @@ impl Lifecycle {
         self.stall_count > 0
     }
 
-    /// Returns true if the peers are to fetch the witness for this node.
+    /// Returns true if the peers are to fetch the witness for this node. They download a spreading
+    /// witness anyway, but each fetch of an old one may take a share of the same slow source.
     pub fn needs_sources(&self) -> bool {
-        self.completed_at.is_none() && (self.is_stalled() || self.trickle.is_trickling())
+        let is_too_slow = match self.published_at {
+            Some(_) => self.trickle.is_trickling(),
+            None => self.trickle.is_severe(),
+        };
+        self.completed_at.is_none() && (self.is_stalled() || is_too_slow)
     }
 
     /// Notes that the download has looked for other sources.

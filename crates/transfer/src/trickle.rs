@@ -1,6 +1,7 @@
 //! Detects a download whose sources send just enough that it never stalls.
 //!
 //! It then looks for other sources as a stalled one does, and keeps its priority and its requests.
+//! An honest holder can be that slow, so peers fetch an old witness only for a severe trickle.
 
 use witness_link::{Links, Timing};
 use witness_primitives::Timestamp;
@@ -11,6 +12,8 @@ use crate::availability::Availability;
 const WITNESS_DIVISOR: f64 = 4.0;
 /// or fills this part of the downlink.
 const DOWNLINK_SHARE_MIN: f64 = 1.0 / 16.0;
+/// A trickle is severe below this part of both limits.
+const SEVERE_SHARE: f64 = 1.0 / 4.0;
 
 /// Measures a download's rate over periods of one deadline, or longer ones while it trickles.
 #[derive(Debug, Default)]
@@ -22,11 +25,17 @@ pub(crate) struct TrickleDetector {
     held_count: u32,
     /// The consecutive periods that were a trickle.
     trickle_count: u32,
+    /// The latest period was a severe trickle.
+    is_severe: bool,
 }
 
 impl TrickleDetector {
     pub fn is_trickling(&self) -> bool {
         self.trickle_count > 0
+    }
+
+    pub fn is_severe(&self) -> bool {
+        self.is_severe
     }
 
     /// Returns true if a period has ended as a trickle. The time since the previous call counts only
@@ -46,12 +55,14 @@ impl TrickleDetector {
         let deadline_count = period_us as f64 / timing.deadline_us as f64;
         let gain_min = (f64::from(download.get_chunk_count()) / WITNESS_DIVISOR * deadline_count)
             .min(DOWNLINK_SHARE_MIN * period_us as f64 / links.get_download_chunk_us());
-        let is_trickle = f64::from(download.get_held_count() - self.held_count) < gain_min;
+        let gain = f64::from(download.get_held_count() - self.held_count);
+        let is_trickle = gain < gain_min;
         if is_trickle && self.measured_us < period_us {
             return false;
         }
         (self.measured_us, self.held_count) = (0, download.get_held_count());
         self.trickle_count = if is_trickle { self.trickle_count + 1 } else { 0 };
+        self.is_severe = gain < SEVERE_SHARE * gain_min;
         is_trickle
     }
 }

@@ -317,3 +317,74 @@ fn holder_whose_page_arrives_second_joins_an_open_prefetch() {
     prefetch_block(&mut network, &blocks[0], 800);
     assert!(network.is_delivered(3, &blocks[0]));
 }
+
+/// Node 3 reads `block_count` witnesses that only node 0 holds. Returns the chunk bytes that the
+/// other nodes receive meanwhile: 1 and 2 are peers of both, and 4 only of node 3.
+fn count_bytes_fetched_by_others(uplink_mbit: u32, block_count: u64, witness_len: usize) -> u64 {
+    let links = [(0, 1), (0, 2), (0, 3), (1, 3), (2, 3), (3, 4)];
+    let mut network = Network::configure_mesh(5, &links);
+    network.hosts[PRODUCER].config.uplink_mbit = Some(uplink_mbit);
+    let mut network = network.start();
+    (1..5).for_each(|node| network.crash_node(node));
+    let blocks = Vec::from_iter((1..=block_count).map(|it| Block::new(PRODUCER, it, witness_len)));
+    blocks.iter().for_each(|block| network.publish_block(block));
+    (100..106).for_each(|height| network.publish_block(&Block::new(PRODUCER, height, KIB)));
+    network.advance_time(20_000);
+    (1..5).for_each(|node| network.restart_node(node));
+    network.advance_time(20_000);
+    blocks.iter().for_each(|block| network.submit_header(3, block));
+    let ids = Vec::from_iter(blocks.iter().map(Block::get_block_id));
+    let link_ms = block_count * witness_len as u64 * 8 / 1000 / u64::from(uplink_mbit);
+    for _ in 0..4 * link_ms / 20 {
+        match &blocks[..] {
+            [block] => network.demand_witness(3, block),
+            _ => network.call_node(3, |core, now| core.prefetch_witnesses(now, &ids)),
+        }
+        network.advance_time(20);
+    }
+    assert!(blocks.iter().all(|block| network.is_delivered(3, block)));
+    let count_bytes = |(node, peer)| network.get_peer(node, peer).chunk_bytes_received;
+    [(1, 0), (2, 0), (1, 3), (2, 3), (4, 3)].map(count_bytes).iter().sum()
+}
+
+#[test]
+fn read_from_a_slow_honest_holder_makes_no_other_node_fetch() {
+    for (uplink_mbit, block_count, witness_mib) in [(30, 1, 30), (30, 3, 30), (5, 1, 8)] {
+        let byte_count = count_bytes_fetched_by_others(uplink_mbit, block_count, witness_mib * MIB);
+        assert!(byte_count < MIB as u64, "{byte_count} bytes for {block_count} at {uplink_mbit}");
+    }
+}
+
+/// An expected failure: the reader cannot distinguish this holder from one that trickles.
+#[test]
+#[should_panic(expected = "nodes without a read fetch the witness")]
+fn read_from_an_honest_holder_with_2_mbit_makes_no_other_node_fetch() {
+    let byte_count = count_bytes_fetched_by_others(2, 1, 8 * MIB);
+    assert!(byte_count < 3 * 12 * MIB as u64, "each node fetches at most 1.5 copies");
+    assert!(byte_count < MIB as u64, "nodes without a read fetch the witness");
+}
+
+/// An expected failure: the reader takes the delays for a queue in its own downlink.
+#[test]
+#[should_panic(expected = "backdated frames hide the trickle")]
+fn old_witness_is_fetched_through_another_peer_if_its_holder_trickles_and_backdates() {
+    let blocks = [Block::new(PRODUCER, 1, 20 * MIB)];
+    let mut network = start_with_missed_blocks(&blocks, false);
+    network.start_adversary(1, Adversary::Trickle { mbit: 1.75 });
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    network.set_filter(1, move |_, message| {
+        if let Message::Heartbeat(link)
+        | Message::Offer(Offer { progress: Progress { link, .. }, .. })
+        | Message::Chunk { progress: Progress { link, .. }, .. } = message
+        {
+            link.sent_at_us = link.sent_at_us.wrapping_sub(random.random_range(100_000..900_000));
+        }
+        true
+    });
+    for _ in 0..15 {
+        network.demand_witness(3, &blocks[0]);
+        network.advance_time(1000);
+    }
+    assert!(network.get_peer(3, 1).chunk_bytes_received > MIB as u64 / 8);
+    assert!(network.is_delivered(3, &blocks[0]), "backdated frames hide the trickle");
+}
