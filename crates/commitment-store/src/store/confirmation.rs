@@ -145,6 +145,9 @@ impl CommitmentStore {
         let keys: Vec<_> =
             confirmed.list_ranges().flat_map(|it| self.table.list_keys(it)).collect();
         keys.into_iter().rev().for_each(|key| self.reserve_choice(key));
+        if let Some(progress) = self.catch_up.take_recovery_progress() {
+            self.persist_record(StoreRecord::Recovering(progress));
+        }
         if self.catch_up.has_completed() && !std::mem::replace(&mut self.has_caught_up, true) {
             self.persist_record(match self.catch_up.recovery.is_first_start {
                 true => StoreRecord::CaughtUpFromEmpty,

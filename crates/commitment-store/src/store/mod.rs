@@ -120,6 +120,8 @@ impl CommitmentStore {
         };
         let recovery =
             Recovery::new(disk_state, unrecovered_heights.clone(), restored.finalized_height);
+        let recovery =
+            Recovery { progress: restored.recovery_progress.unwrap_or_default(), ..recovery };
         let catch_up = CatchUp::new(now, &private_peers, &restored.schedule, recovery);
         Self {
             chain: Chain::new(

@@ -19,11 +19,11 @@ use witness_primitives::{MILLISECOND_US, Timestamp};
 use super::Recovery;
 use super::tally::{Count, Tallies, Tally, find_heights};
 use super::vote::{Peer, Role, TIMEOUT_US};
-use crate::Schedule;
 use crate::chain::Chain;
 use crate::height_set::HeightSet;
 use crate::heights::Heights;
 use crate::limits::{NEAR_HEIGHT_COUNT, UNRECOVERED_RANGES_MAX};
+use crate::{RecoveryProgress, Schedule};
 
 /// A longer gap between two calls means that this process was paused, and could read no reply.
 const CLOCK_STEP_US_MAX: u64 = 200 * MILLISECOND_US;
@@ -75,6 +75,7 @@ impl CatchUp {
         let unconfirmed_heights = Heights::ALL.into();
         let mut catch_up =
             Self { recovery, unconfirmed_heights, last_call_at: now, ..Self::default() };
+        catch_up.tallies.timer.was_recovery_overdue = catch_up.recovery.progress.is_overdue;
         for identity in private_peers {
             catch_up.tallies.update_peer(*identity, |peer| peer.role = Role::Private);
         }
@@ -370,14 +371,28 @@ impl CatchUp {
         self.tallies.expire_waits();
     }
 
+    /// Returns the progress of an active recovery, if it has changed since the last call.
+    pub fn take_recovery_progress(&mut self) -> Option<RecoveryProgress> {
+        let (timer, recovery) = (self.tallies.timer, &mut self.recovery);
+        let first_new_height = Some(recovery.start_height.map_or(0, |it| it.saturating_add(1)));
+        let progress =
+            RecoveryProgress { first_new_height, is_overdue: timer.is_recovery_overdue() };
+        (recovery.is_active
+            && timer.has_had_votes_for(TIMEOUT_US)
+            && std::mem::replace(&mut recovery.progress, progress) != progress)
+            .then_some(progress)
+    }
+
     /// Applies the rules, and returns the heights that they newly confirm.
     pub fn confirm_heights(&mut self, chain: &Chain) -> HeightSet {
-        // After the first second it can only fall, with a rollback.
-        let height = chain.list_headers(Heights::ALL).next_back().map(|key| key.height);
-        if !self.tallies.timer.has_had_votes_for(TIMEOUT_US) || height < self.recovery.start_height
-        {
-            self.recovery.start_height = height;
-        }
+        // After the first second it can only fall, with a rollback. Final headers may have been removed.
+        let header_height = chain.list_headers(Heights::ALL).next_back().map(|key| key.height);
+        let height = match self.recovery.progress.first_new_height {
+            _ if self.tallies.timer.has_had_votes_for(TIMEOUT_US) => self.recovery.start_height,
+            Some(first_new_height) => first_new_height.checked_sub(1),
+            None => header_height,
+        };
+        self.recovery.start_height = height.min(header_height.max(chain.get_finalized_height()));
         if self.is_ready && self.has_had_quorum() && !std::mem::take(&mut self.tallies.is_changed) {
             return HeightSet::default();
         }
@@ -427,7 +442,12 @@ impl CatchUp {
         self.forced_heights =
             self.forced_heights.union(&confirmed).intersection(&self.unconfirmed_heights);
 
-        if !self.is_ready && self.is_confirmed(first_open_height) {
+        // Readiness confirms the final heights. They have no votes, so those of the next height apply.
+        let are_final_heights_delayed = !self.recovery.has_history
+            && chain.get_finalized_height().is_some()
+            && !old_heights.is_empty()
+            && find_heights(&tallies, Tally::is_majority_awaited).contains(first_open_height);
+        if !self.is_ready && self.is_confirmed(first_open_height) && !are_final_heights_delayed {
             let deferred =
                 find_heights(&tallies, |it| it.has_any(Count::Deferred)).difference(&quorum);
             self.is_ready = self.find_required_heights(chain).difference(&deferred).is_empty();

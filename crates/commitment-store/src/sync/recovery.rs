@@ -1,6 +1,7 @@
 //! Where a node that may have lost its choices must not sign, although it has caught up.
 
 use super::tally::{Count, Tally, find_heights};
+use crate::RecoveryProgress;
 use crate::height_set::HeightSet;
 use crate::heights::Heights;
 
@@ -27,7 +28,10 @@ pub(crate) struct Recovery {
     pub is_active: bool,
     /// The signing records of its keys prevent a second signature, whatever the store has lost.
     pub has_credible_records: bool,
-    /// The highest header in the first second of catch-up. The validator has read no block above it.
+    /// The last [`crate::StoreRecord::Recovering`].
+    pub progress: RecoveryProgress,
+    /// The highest header in the first second of the first catch-up since the loss. The
+    /// validator had read no block above it.
     pub start_height: Option<u64>,
     /// The unconfirmed heights of [`Tally::is_recovery_overdue`] at which no peer is awaited.
     pub overdue_heights: HeightSet,

@@ -22,7 +22,7 @@ const PRIVATE_TIMEOUT_US: u64 = 3 * SECOND_US;
 const UNSELECTED_QUORUM_DELAY_US: u64 = 10 * SECOND_US;
 /// How long a node that has lost data waits for every peer, and for a peer to correct its finality,
 /// before it relies on its validator's view and its signing records.
-const RECOVERY_TIMEOUT_US: u64 = 10 * SECOND_US;
+pub(super) const RECOVERY_TIMEOUT_US: u64 = 10 * SECOND_US;
 /// How long such a node waits for a majority of its voters, at the heights that its validator may have read.
 const OLD_HEIGHT_TIMEOUT_US: u64 = 30 * SECOND_US;
 /// How far the wait for a private peer spreads: the diameter of a roster of 1,000 nodes.
@@ -135,7 +135,7 @@ impl Deadlines {
         Self {
             is_private_wait_over: !timer.is_running(0, PRIVATE_TIMEOUT_US),
             counts_unselected_peers: timer.clock >= UNSELECTED_QUORUM_DELAY_US,
-            is_recovery_overdue: timer.has_had_votes_for(RECOVERY_TIMEOUT_US),
+            is_recovery_overdue: timer.is_recovery_overdue(),
             is_old_height_wait_over: timer.has_had_votes_for(OLD_HEIGHT_TIMEOUT_US),
         }
     }

@@ -7,6 +7,7 @@ use rangemap::RangeInclusiveMap;
 use witness_primitives::{MILLISECOND_US, SECOND_US, Timestamp};
 use witness_wire::{CatchUpReport, SyncReply, SyncStage};
 
+use super::tally::RECOVERY_TIMEOUT_US;
 use crate::height_set::{HEIGHT_RANGES_MAX, HeightSet};
 use crate::heights::Heights;
 use crate::{BlockId, Schedule};
@@ -27,6 +28,8 @@ pub(super) struct Timer {
     pub quorum_at: Option<Timestamp>,
     /// When the votes were first enough for a node that has lost nothing.
     pub votes_at: Option<Timestamp>,
+    /// An earlier process has waited for `RECOVERY_TIMEOUT_US` since the same loss.
+    pub was_recovery_overdue: bool,
 }
 
 impl Timer {
@@ -37,6 +40,10 @@ impl Timer {
     /// Returns true from `duration_us` after `votes_at`.
     pub fn has_had_votes_for(self, duration_us: u64) -> bool {
         self.votes_at.is_some_and(|votes_at| self.clock >= votes_at + duration_us)
+    }
+
+    pub fn is_recovery_overdue(self) -> bool {
+        self.has_had_votes_for(if self.was_recovery_overdue { 0 } else { RECOVERY_TIMEOUT_US })
     }
 
     /// Returns true once the time for the peers' first replies is over.

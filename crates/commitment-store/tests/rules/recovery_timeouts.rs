@@ -133,3 +133,60 @@ fn wait_for_a_majority_ends_and_delays_neither_a_root_nor_an_ordinary_restart() 
         assert_elapsed(&mut network, expected_ms, |it| it.is_accepted(0, &block));
     }
 }
+
+#[test]
+fn restart_in_a_restored_network_waits_neither_again_nor_for_blocks_since_the_restore() {
+    let mut network = restore_all_but_one(Network::configure_full_mesh(6), true);
+    let (block, conflict) = (sign_block(NEW_HEIGHT), sign_conflict(OLD_HEIGHT));
+    network.advance_time(15_000);
+    network.crash_node(1);
+    network.publish_block(block);
+    for node in [1, 0, 1] {
+        network.crash_node(node);
+        start_with_view(&mut network, node, true);
+        network.add_header(node, &block);
+        network.inject_announcement(2, node, conflict);
+        assert_elapsed(&mut network, 0..=3500, |it| {
+            it.is_accepted(1, &block) && can_publish(it, 0, NEW_HEIGHT + 1)
+        });
+    }
+    network.advance_time(120_000);
+    assert!((0..2).all(|node| !network.is_accepted(node, &conflict)));
+
+    // A further loss protects the blocks since the first one.
+    network.restore_node(1, network.hosts[1].disk.clone());
+    start_with_view(&mut network, 1, true);
+    let block = sign_block(NEW_HEIGHT + 1);
+    network.add_header(1, &block);
+    network.inject_announcement(2, 1, block);
+    network.advance_time(120_000);
+    assert!(!network.is_accepted(1, &block));
+}
+
+/// Only a ready node takes a final block from the replies to a lookup.
+#[test]
+fn finality_does_not_end_the_wait_for_a_majority_after_a_loss() {
+    for (is_wiped, delay_ms, expected_ms) in
+        [(true, 0, 30_000..=30_100), (true, 5000, 25_000..=25_100), (false, 0, 0..=1100)]
+    {
+        let mut network = restart_beside_paused_holder(2, is_wiped);
+        network.advance_time(delay_ms);
+        network.call_store(0, |store, now| store.set_finalized_height(now, OLD_HEIGHT));
+        assert_elapsed(&mut network, expected_ms, |it| it.is_ready(0));
+    }
+}
+
+/// An expected failure: only a header makes a height old.
+#[test]
+#[should_panic(expected = "the node is ready")]
+fn finality_without_a_header_starts_the_wait_for_a_majority_after_a_loss() {
+    let mut network = Network::configure(3, &[(0, 1), (0, 2)]).start();
+    network.hosts[1].is_paused = true;
+    network.crash_node(0);
+    network.wipe_node(0);
+    network.start_node(0);
+    network.update_schedule(0, &build_update(1, 1, 1_000_000, PRODUCER));
+    network.call_store(0, |store, now| store.set_finalized_height(now, OLD_HEIGHT));
+    network.advance_time(10_000);
+    assert!(!network.is_ready(0), "the node is ready");
+}

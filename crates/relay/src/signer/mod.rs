@@ -192,9 +192,13 @@ impl Signers {
         }
     }
 
-    /// Returns why each signing record, or the signer process, cannot be used.
+    /// Returns why each signing record, its boot marker or the signer process cannot be used.
     pub(crate) fn list_warnings(&self) -> Vec<String> {
         let local_errors = self.records.values().filter_map(|it| it.get_closed_height().err());
-        local_errors.chain(self.client.as_ref().and_then(|client| client.get_error())).collect()
+        let marker_errors = self.records.values().filter_map(|it| it.get_boot_marker_error());
+        local_errors
+            .chain(marker_errors)
+            .chain(self.client.as_ref().and_then(|client| client.get_error()))
+            .collect()
     }
 }

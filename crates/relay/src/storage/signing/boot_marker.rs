@@ -10,26 +10,38 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use tracing::{debug, warn};
+use tracing::warn;
 use witness_protocol::BlockId;
 
 use super::paths::RecordPaths;
 use super::state::{Entry, SignedState};
+use crate::files::get_parent_directory;
 
 const MARKER_DIRECTORY: &str = "/dev/shm";
 /// Each content is padded to it, so that one write replaces the previous one.
 const MARKER_LEN: usize = 1024;
 
 #[derive(Serialize, Deserialize)]
-struct Content {
+pub(super) struct Content {
     latest_entry: Entry,
     highest_height: u64,
 }
 
+impl Content {
+    pub fn new(latest_entry: Entry, state: &SignedState) -> Self {
+        let highest_height = state.entries.keys().next_back().map_or(0, |block| block.height);
+        Self { latest_entry, highest_height }
+    }
+}
+
 impl RecordPaths {
-    fn get_boot_marker_path(&self) -> PathBuf {
+    pub fn get_boot_marker_path(&self) -> PathBuf {
+        // `self.record` is canonical only if the record existed at the start.
+        let directory = fs::canonicalize(get_parent_directory(&self.record));
+        let record = (directory.ok().zip(self.record.file_name()))
+            .map_or_else(|| self.record.clone(), |(directory, name)| directory.join(name));
         let mut hasher = blake3::Hasher::new();
-        let digest = hasher.update(&self.producer.0).update(self.record.as_os_str().as_bytes());
+        let digest = hasher.update(&self.producer.0).update(record.as_os_str().as_bytes());
         Path::new(MARKER_DIRECTORY)
             .join(format!("witness-relay-{:.32}", digest.finalize().to_hex()))
     }
@@ -45,22 +57,36 @@ impl RecordPaths {
         is_trusted.then_some(file).ok_or_else(|| io::Error::other(format!("its owner is {owner}")))
     }
 
-    /// Call it after `latest_entry` is durable in the record, and before its signature.
-    pub fn write_boot_marker(&self, latest_entry: Entry, state: &SignedState) {
-        let highest_height = state.entries.keys().next_back().map_or(0, |block| block.height);
-        let content = serde_json::to_string(&Content { latest_entry, highest_height });
-        let content = format!("{:MARKER_LEN$}", content.expect("a marker is JSON"));
+    /// Call it after `latest_entry` is durable in the record, and before its signature. Without
+    /// `content`, it only allocates the marker's memory. Returns a warning if it fails.
+    pub fn write_boot_marker(&self, content: Option<Content>) -> Option<String> {
+        let content = serde_json::to_string(&content).expect("a marker is JSON");
+        let content = format!("{content:MARKER_LEN$}");
         let result =
             self.open_boot_marker(true).and_then(|it| it.write_all_at(content.as_bytes(), 0));
-        if let Err(error) = result {
-            debug!(path = %self.get_boot_marker_path().display(), %error, "cannot write the boot marker");
-        }
+        result.err().map(|error| {
+            format!(
+                "cannot write {}: {error}: a restored snapshot of the signing record {} would sign again",
+                self.get_boot_marker_path().display(),
+                self.record.display()
+            )
+        })
+    }
+
+    /// Call it when a record is opened. It writes the highest entry, unless the marker is as recent.
+    pub fn initialize_boot_marker(&self, state: &SignedState) -> Option<String> {
+        let highest = state.entries.values().next_back().map(|entry| Content::new(*entry, state));
+        let contents = highest.into_iter().chain(self.read_boot_marker());
+        self.write_boot_marker(contents.max_by_key(|content| content.highest_height))
+    }
+
+    fn read_boot_marker(&self) -> Option<Content> {
+        serde_json::from_reader(io::BufReader::new(self.open_boot_marker(false).ok()?)).ok()
     }
 
     /// Returns the marker's content, if `state` would sign its block again.
     fn find_unrecorded_content(&self, state: &SignedState) -> Option<Content> {
-        let file = self.open_boot_marker(false).ok()?;
-        let content: Content = serde_json::from_reader(io::BufReader::new(file)).ok()?;
+        let content = self.read_boot_marker()?;
         (!state.may_have_signed(BlockId::from(&content.latest_entry.commitment))).then_some(content)
     }
 

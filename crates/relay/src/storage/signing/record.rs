@@ -7,10 +7,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use tracing::{error, info};
+use tracing::{error, info, warn};
 use witness_commitment::{Announcement, Commitment, Hash, PublicKey, VerifiedAnnouncement};
 use witness_protocol::BlockId;
 
+use super::boot_marker::Content;
 use super::file::{Plan, RecordFile};
 use super::paths::{KeyConfig, RecordPaths};
 use super::state::{Entry, SignedState};
@@ -89,6 +90,7 @@ struct WriteHealth {
     /// Since when `file` is locked.
     locked_at: Option<Instant>,
     last_error: Option<String>,
+    boot_marker_error: Option<String>,
 }
 
 impl SigningRecord {
@@ -98,6 +100,7 @@ impl SigningRecord {
             Ok((opened, state)) => {
                 let (producer, closed_height) = (state.producer, state.header.get_closed_height());
                 info!(%producer, closed_height, "opened the signing record");
+                self.set_boot_marker_error(self.paths.initialize_boot_marker(&state));
                 (*file, *self.state.lock()) = (Ok(opened), Ok(state));
             }
             Err(reason) => {
@@ -106,6 +109,18 @@ impl SigningRecord {
             }
         }
         Ok(())
+    }
+
+    fn set_boot_marker_error(&self, error: Option<String>) {
+        let previous = std::mem::replace(&mut self.health.lock().boot_marker_error, error.clone());
+        if let (Some(error), None) = (error, previous) {
+            warn!("{error}");
+        }
+    }
+
+    /// Returns why the latest write of the boot marker failed. The key still signs.
+    pub(crate) fn get_boot_marker_error(&self) -> Option<String> {
+        self.health.lock().boot_marker_error.clone()
     }
 
     /// Runs `access` under the lock of `file`. Any call can hang with its file system, also a `statx`.
@@ -249,10 +264,13 @@ impl SigningRecord {
         if let Some((changes, update)) = planned?? {
             let Ok(file) = &mut *file else { unreachable!("a state has a file") };
             self.record_result(file.database.commit_in_place(&changes).map_err(Into::into))?;
-            let mut state = self.state.lock();
-            let state = state.as_mut().expect("a record stays open");
-            state.apply_update(update);
-            self.paths.write_boot_marker(Entry { commitment, is_repeat }, state);
+            let content = {
+                let mut state = self.state.lock();
+                let state = state.as_mut().expect("a record stays open");
+                state.apply_update(update);
+                Content::new(Entry { commitment, is_repeat }, state)
+            };
+            self.set_boot_marker_error(self.paths.write_boot_marker(Some(content)));
         }
         Ok(())
     }

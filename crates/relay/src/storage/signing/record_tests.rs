@@ -162,3 +162,43 @@ fn record_that_is_declared_unused_becomes_credible_only_by_a_first_signature() {
         assert!(open_record(directory.path(), "a").is_credible(), "height is {height}");
     }
 }
+
+/// Runs `sign_block` on a new record, which then loses its entries as a restored snapshot does.
+fn assert_snapshot_is_recognized(config: &KeyConfig, sign_block: impl FnOnce(Arc<SigningRecord>)) {
+    let open_record = || config.open_records().unwrap().pop_first().unwrap().1;
+    let record = open_record();
+    let paths = record.paths.clone();
+    sign_block(record);
+    RecordFile::lock(&paths).unwrap().store_state(&SignedState::new(paths.producer), true).unwrap();
+    assert!(open_record().may_have_signed(BlockId::from(&build_commitment(5, 1))));
+}
+
+#[test]
+fn boot_marker_of_a_new_record_is_found_through_a_link_or_a_parent_directory() {
+    for name in ["link", "records/../records"] {
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::create_dir(directory.path().join("records")).unwrap();
+        std::os::unix::fs::symlink("records", directory.path().join("link")).unwrap();
+        let record_directory = Some(directory.path().join(name));
+        let config = KeyConfig { record_directory, ..build_config(directory.path(), "a") };
+        assert_snapshot_is_recognized(&config, |record| {
+            record.record_commitment(build_commitment(5, 1), None, false).unwrap();
+        });
+    }
+}
+
+#[test]
+fn failed_boot_marker_is_a_warning_and_the_next_start_writes_it() {
+    let directory = tempfile::tempdir().unwrap();
+    assert_snapshot_is_recognized(&build_config(directory.path(), "a"), |record| {
+        let path = record.paths.get_boot_marker_path();
+        // The start has reserved it.
+        std::fs::remove_file(&path).unwrap();
+        std::fs::create_dir(&path).unwrap();
+        record.record_commitment(build_commitment(5, 1), None, false).unwrap();
+        std::fs::remove_dir(&path).unwrap();
+        assert!(record.get_boot_marker_error().unwrap().contains("/dev/shm"));
+        drop(record);
+        assert_eq!(open_record(directory.path(), "a").get_boot_marker_error(), None);
+    });
+}
