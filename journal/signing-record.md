@@ -84,7 +84,7 @@ No input distinguishes these from a correct state, so they are the fault model:
 - A copy of an exported file from before its import, and a new key that is used on another host while its marker remains.
 
 A crash between the removal of the marker and the creation of the record costs one import. Kills at each write of a first start hit that window at 18 of 47 points.
-Adopting a record that was written before the removal would be unsafe: a start with another record directory may have taken the marker in between.
+Adopting a record that was written before the removal would be unsafe: a start with another record directory may have taken the marker in between. [Bug 418](bugs/bug-418-killed-first-start-needs-import.md) closes that window.
 
 ## Cost
 

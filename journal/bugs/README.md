@@ -311,6 +311,14 @@ The [known issues](../../docs/known-issues.md) are those that are still open. So
 | [307](bug-307-released-reserve-is-taken.md) | Another program took the reserve of a signed publish |
 | [308](bug-308-no-eviction-for-an-inode.md) | The first publish after finality found no inode |
 | [309](bug-309-reader-outlives-stop.md) | Without a free descriptor, the reader of bodies outlived a stop |
+| [310](bug-310-reserved-blocks-stop-eviction.md) | Blocks reserved for root stop the eviction |
+| [311](bug-311-long-view-delays-header.md) | A long view delays a live header |
+| [312](bug-312-failed-read-inflates-missing-count.md) | A failed read inflates the count of missing witnesses |
+| [313](bug-313-final-witnesses-exceed-cap.md) | Final witnesses exceed `disk_cache_mib` |
+| [314](bug-314-archive-ignores-undecided-proof.md) | An archive counts a side of an equivocation as complete |
+| [315](bug-315-archive-ignores-excess-siblings.md) | An archive does not count a height with over 16 blocks |
+| [316](bug-316-peers-vote-for-missed-heights.md) | Peers vote for final heights that they have missed |
+| [317](bug-317-restored-duplicates-are-ignored.md) | An archive ignores the second file of a witness |
 | [320](bug-320-archive-skips-final-blocks.md) | An archive skips final blocks, and reports none missing |
 | [321](bug-321-archive-defers-finality.md) | An archive confirms a finality that it lacks, or never replies |
 | [322](bug-322-archive-loses-turns.md) | An archive loses old turns, or refuses new ones |
@@ -330,6 +338,8 @@ The [known issues](../../docs/known-issues.md) are those that are still open. So
 | [350](bug-350-withdrawn-recipient-keeps-slot.md) | A recipient that withdraws keeps its slot |
 | [351](bug-351-false-round-trips-move-sample.md) | False round trips move a producer's sample |
 | [352](bug-352-dialers-use-up-search-budget.md) | Nodes that dial and then fail use up the dials for searches |
+| [353](bug-353-slow-holder-makes-all-nodes-fetch.md) | One read from a slow holder makes all other nodes fetch the witness |
+| [354](bug-354-backdated-frames-hide-trickle.md) | A holder that backdates its frames hides its trickle |
 | [360](bug-360-other-block-after-fork.md) | After `fork`, the Python client returned another block's bytes |
 | [361](bug-361-root-under-the-successor.md) | A read during a failover stored the replaced producer's root as the successor's |
 | [362](bug-362-unsigned-for-a-signed-block.md) | A session reported `signed: false` for a block that it had signed |
@@ -364,6 +374,12 @@ The [known issues](../../docs/known-issues.md) are those that are still open. So
 | [394](bug-394-restored-network-waits-for-every-node.md) | A restored network waited for its last node |
 | [395](bug-395-restored-snapshot-signs-twice.md) | A restored snapshot signed twice |
 | [396](bug-396-wiped-node-accepts-second-witness.md) | A wiped node delivered a second witness while its holder was paused |
+| [397](bug-397-incredible-record-signs-after-timeout.md) | A record from `--min-height 0` signed again in a restored network |
+| [398](bug-398-restart-deletes-root-posted-after-loss.md) | A restart during a recovery deleted confirmed roots and pins |
+| [399](bug-399-boot-marker-name-changes.md) | The boot marker of a new record had another name |
+| [400](bug-400-restart-in-restored-network-stalls.md) | Each restart in a restored network began the recovery anew |
+| [401](bug-401-finality-ends-wait-for-majority.md) | Finality ended a wiped node's wait for a majority |
+| [402](bug-402-boot-marker-fails-silently.md) | The boot marker could be missing without a warning |
 | [410](bug-410-policed-rate-outlasts-loss.md) | A brief congestion or two slow receivers throttled a producer for 20 s |
 | [411](bug-411-doctor-skips-slow-uplink.md) | `doctor` sometimes skipped a slow uplink |
 | [412](bug-412-forwarded-dials.md) | A forwarded dial counted as the dialer's connection |
@@ -377,6 +393,9 @@ The [known issues](../../docs/known-issues.md) are those that are still open. So
 | [420](bug-420-ordinary-keys-refused.md) | Ordinary key files and Web3Signer setups were refused |
 | [421](bug-421-root-leaves-unusable-files.md) | A command that root ran left files which the service could not open |
 | [422](bug-422-false-checks-and-warnings.md) | Four checks and warnings were false |
+| [423](bug-423-reserved-marker-creates-second-record.md) | A reserved marker created a second record |
+| [424](bug-424-slow-connection-never-completes-record.md) | A connection of 40 kbit/s or less never completed a chunk |
+| [425](bug-425-gaps-in-fixes.md) | Smaller regressions and gaps in the fixes of bugs 410 to 422 |
 | [430](bug-430-old-thread-outlives-directory-lock.md) | A stopped relay's thread deleted a witness that its successor had confirmed |
 | [431](bug-431-repeated-correction-not-durable.md) | The repeat of a failed header correction was confirmed without being durable |
 | [432](bug-432-proofs-stop-at-first-hop.md) | Proofs beyond a signer's burst were never forwarded |
@@ -403,9 +422,35 @@ The [known issues](../../docs/known-issues.md) are those that are still open. So
 | [454](bug-454-unban-by-40-digits.md) | `peers unban` with 40 digits left the ban |
 | [455](bug-455-dropped-reads-were-free.md) | The reads that a connection's end dropped were free |
 | [456](bug-456-late-chunks-beyond-the-cap.md) | Late chunks of several witnesses exceeded the flood cap |
+| [457](bug-457-future-heights-refuse-a-member.md) | Two announcements made a sentry refuse an honest producer permanently |
+| [458](bug-458-past-signer-delays-estimate.md) | A removed producer kept a sentry on the old roster |
+| [459](bug-459-one-signer-moves-uncontradicted-estimate.md) | One signer moves a height estimate that nothing contradicts (open) |
 | [470](bug-470-lowered-limit-hides-earlier-witness.md) | A lowered `max_witness_mib` hid earlier witnesses from a node that never had the old roster |
 | [471](bug-471-promoted-gateway-does-not-start.md) | A promoted gateway did not start after the loss of its store |
 | [472](bug-472-lagging-header-taken-for-tip.md) | A relay took a lagging validator's header for the tip |
 | [473](bug-473-outdated-pin-in-restored-store.md) | An outdated pin or root in a restored store made a second choice |
 | [474](bug-474-rollback-ends-forced-readiness.md) | A rollback ended `force-ready` |
 | [475](bug-475-restored-root-skips-catch-up.md) | A root in a restored store released a witness before the current view |
+| [490](bug-490-schedule-gap-has-no-warning.md) | A gap in the schedule has no warning |
+| [491](bug-491-missed-failover-has-no-warning.md) | A missed failover has no warning |
+| [492](bug-492-roster-sign-hides-advanced-removal.md) | `roster sign` calls a roster cancelled whose changes it brings forward |
+| [493](bug-493-identity-rotation-omits-followers.md) | The identity rotation cuts off a follower group |
+| [494](bug-494-overridden-address-returns.md) | An overridden `advertised_address` returns |
+| [495](bug-495-overridden-address-causes-warning.md) | An overridden `advertised_address` causes a false warning |
+| [496](bug-496-report-counts-replaced-witness.md) | `network report` counts the witness of a replaced producer |
+| [497](bug-497-report-misses-cut-off-private-producer.md) | `network report` misses a cut-off private producer |
+| [498](bug-498-report-counts-restarted-members-as-missing.md) | `network report` counts restarted members as missing |
+| [499](bug-499-restart-hides-evidence-alert.md) | A restart hides the alert of an equivocation |
+| [500](bug-500-doctor-omits-decryption-memory.md) | `doctor` omits the memory that decrypts a key |
+| [511](bug-511-changed-byte-needs-a-read.md) | Only a read finds a changed byte in a witness file (open) |
+| [512](bug-512-crash-loses-recent-headers.md) | A crash loses the headers of the last 3 s (open) |
+| [513](bug-513-crash-leaves-part-of-a-view.md) | A crash during `PUT /v1/chain` leaves a part of it (open) |
+| [514](bug-514-no-reserve-for-the-commitment.md) | A signed publish gets 507 for its commitment (open) |
+| [515](bug-515-archive-start-is-linear.md) | An archive's start time and memory grow with its witnesses (open) |
+| [516](bug-516-long-catch-up-exceeds-memory.md) | A long catch-up exceeds 512 MiB (open) |
+| [517](bug-517-slow-disk-exceeds-memory.md) | A slow disk takes a relay beyond 512 MiB (open) |
+| [518](bug-518-distant-upstream-peer-is-too-slow.md) | One distant upstream peer cannot feed a gateway (open) |
+| [519](bug-519-gateway-gets-cubic.md) | A gateway with nearby upstream peers collapses under slight loss (open) |
+| [520](bug-520-rerouted-path-keeps-cubic.md) | A rerouted connection has CUBIC for 300 s (open) |
+| [521](bug-521-slow-majority-throttles-producer.md) | A majority with slow uplinks throttles the fast nodes (open) |
+| [522](bug-522-missed-blocks-reach-followers-late.md) | Followers get the blocks of an outage long after their gateways (open) |
