@@ -9,7 +9,7 @@
 | An import by root left an unusable record beside root's own copy, or in a directory with mode 0777 | That copy was the template; the mode lost the others' bits | Only a template that another user can write counts | `test_service_signs_after_an_import_by_root` |
 | `doctor` asked the stored roster although the roster file replaces it at the start | It ignored the file's `effective_height` | It applies that rule | `test_roster_file_that_has_taken_effect_*` |
 | `doctor` failed a node that is also an observer | Its queries are refused | Refusals count only at a listed node | `observer_whose_queries_are_refused_is_fit`, `test_listed_host_that_most_members_refuse_is_unfit` |
-| 6 of 48 concurrent publishes timed out at a signer 150 ms away | Only four dials ran at once | 48 do | `dials_of_concurrent_publishes_do_not_wait_for_each_other` |
+| 6 of 48 concurrent publishes timed out at a signer 150 ms away | Only four dials ran at once | 48 do, and the signer gives each relay an allowance of 169. With that of 8, they failed beside a flood from the same address | `dials_of_concurrent_publishes_do_not_wait_for_each_other` |
 
 ## Open
 

@@ -15,6 +15,8 @@ use crate::socket_pool::Source;
 /// A handshake reads up to 24 KiB. The sustained rates of a peer and of its source add up to less
 /// than the 64 KiB/s that a banned peer may cost.
 const HANDSHAKE_KIB: u64 = 24;
+/// What a trusted peer pays instead, so that its allowance covers 169 handshakes at once.
+const TRUSTED_HANDSHAKE_KIB: u64 = 1;
 type PeerAllowance = TokenBucket<{ 7 * HANDSHAKE_KIB }, 24>;
 type SourceAllowance = TokenBucket<{ 63 * HANDSHAKE_KIB }, 36>;
 /// A handshake costs about 0.2 ms of CPU, so this is a twentieth of a core.
@@ -32,6 +34,7 @@ pub enum Allowance {
 
 #[derive(Default)]
 pub(crate) struct HandshakeLimiter {
+    pub(crate) trusts_peers: bool,
     hints: HashMap<PublicKey, Option<DialHint>>,
     peers: HashMap<DialHint, PeerAllowance>,
     update_at: Timestamp,
@@ -42,6 +45,10 @@ pub(crate) struct HandshakeLimiter {
 }
 
 impl HandshakeLimiter {
+    fn get_peer_cost(&self) -> u64 {
+        if self.trusts_peers { TRUSTED_HANDSHAKE_KIB } else { HANDSHAKE_KIB }
+    }
+
     pub(crate) fn is_update_due(&self, now: Timestamp) -> bool {
         now >= self.update_at
     }
@@ -67,8 +74,9 @@ impl HandshakeLimiter {
         source: Source,
         hint: Option<DialHint>,
     ) -> Option<Allowance> {
+        let peer_cost = self.get_peer_cost();
         if let Some(hint) = hint
-            && self.peers.get_mut(&hint).is_some_and(|peer| peer.try_charge(now, HANDSHAKE_KIB))
+            && self.peers.get_mut(&hint).is_some_and(|peer| peer.try_charge(now, peer_cost))
         {
             return Some(Allowance::Peer(hint));
         }
@@ -87,7 +95,8 @@ impl HandshakeLimiter {
     pub(crate) fn refund_handshake(&mut self, allowance: Allowance) {
         match allowance {
             Allowance::Peer(hint) => {
-                self.peers.entry(hint).and_modify(|it| it.refund(HANDSHAKE_KIB));
+                let peer_cost = self.get_peer_cost();
+                self.peers.entry(hint).and_modify(|it| it.refund(peer_cost));
             }
             Allowance::Source(source) => {
                 self.sources.entry(source).and_modify(|it| it.refund(HANDSHAKE_KIB));

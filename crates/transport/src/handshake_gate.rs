@@ -50,6 +50,12 @@ impl HandshakeGate {
         }
     }
 
+    /// Enlarges the allowance of each known peer, for a listener whose peers dial concurrently.
+    pub fn with_trusted_peers(self) -> Self {
+        self.limiter.lock().trusts_peers = true;
+        self
+    }
+
     /// Runs `handshake` on `stream`, and returns its result and the allowance that has paid for it.
     /// Returns `None` if a limit closes the socket.
     pub async fn run_handshake<F: Future>(

@@ -29,7 +29,7 @@ use crate::storage::SignError;
 
 /// One is free for a signature while the other is being probed.
 const IDLE_CONNECTION_COUNT: usize = 2;
-/// Within the 72 handshakes that a signer permits a relay and its address at once.
+/// Within the allowance of handshakes that a signer gives each of its relays.
 const CONCURRENT_DIALS_MAX: usize = 48;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 

@@ -88,8 +88,10 @@ async fn serve_relays(config: SignerConfig) -> Result<()> {
         listener.set_nonblocking(true)?;
         TcpListener::from_std(listener)
     })?;
-    let (acceptor, gate) =
-        (build_tls(&identity_key)?.1, HandshakeGate::new(HintKey::new(&identity_key)));
+    let (acceptor, gate) = (
+        build_tls(&identity_key)?.1,
+        HandshakeGate::new(HintKey::new(&identity_key)).with_trusted_peers(),
+    );
     let server = Arc::new(Server { config, records, acceptor, gate, clock: Clock::start() });
     tokio::select! {
         () = accept_sockets(listener, |accepted| server.clone().serve_socket(accepted)) => {}
