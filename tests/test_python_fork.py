@@ -188,3 +188,17 @@ def test_child_of_an_exited_parent_resends_the_inherited_state(
     wait_until(lambda: list_blamed_heights(relay) == [1], "the relay has the verdict")
     assert relay.get_json("/v1/roster") == roster
     assert relay.call("GET", f"/v1/witnesses/{format_block(1)}?timeout_ms=30000").body == witness
+
+
+def test_orphaned_worker_resends_nothing(network: Network, start_session: Start) -> None:
+    producer, relay = start_network(network, 2)
+    pair = start_session(relay, [header := build_header(1, producer.producer)])
+    pair.fork_child()
+    assert publish_witness(producer, 1) == read_block(pair.child, header)
+    pair.process.kill()
+    pair.process.join()
+    relay.kill()
+    start_empty(relay)
+    wait_until(lambda: count_responses(relay, "", 412), "the child has noticed the new process")
+    time.sleep(1.5)
+    assert relay.get_json("/v1/chain")["turns"] == []

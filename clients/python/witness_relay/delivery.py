@@ -107,7 +107,7 @@ class Delivery:
         ownership = self.state.ownership
         if ownership.is_local():
             return
-        if ownership.is_released():
+        if ownership.is_released() and self.state.following_process_key == get_process_key():
             self.state.take_ownership()
         elif not ownership.is_initialized(target.instance):
             # The owner may have followed a later relay process than `target`.

@@ -62,13 +62,16 @@ class Session:
         A higher epoch is a rollback, and takes effect even while the relay is down: it replaces the
         whole view, and discards the headers above its finality.
         """
-        call, view = self._start_call(timeout_s), view | {"turns": [*map(dict, view["turns"])]}
+        call, view = (
+            self._start_chain_call(timeout_s),
+            view | {"turns": [*map(dict, view["turns"])]},
+        )
         call.submit_update(partial(self._state.merge_view, view, parse_headers(headers)))
         call.repeat_attempt(partial(call.send_inputs, should_store=True))
 
     def post_headers(self, headers: Iterable[Json], timeout_s: float = TIMEOUT_S) -> None:
         """Post authenticated `headers`, oldest first, which lets the relay deliver their witnesses."""
-        call = self._start_call(timeout_s)
+        call = self._start_chain_call(timeout_s)
         call.submit_update(partial(self._state.add_headers, parse_headers(headers)))
         call.repeat_attempt(call.send_inputs)
 
@@ -159,7 +162,7 @@ class Session:
 
     def put_finalized(self, height: int, timeout_s: float = TIMEOUT_S) -> None:
         """Declare that no witness up to `height` is needed, after the invalid verdicts up to it."""
-        call = self._start_call(timeout_s)
+        call = self._start_chain_call(timeout_s)
         call.submit_update(partial(self._state.add_finality, height))
         deliver_results(call, partial(self._state.get_finality_error, height))
 
@@ -169,7 +172,7 @@ class Session:
         Call it before `close` if an update has timed out. It fails once for each such roster or
         invalid verdict that the relay has rejected.
         """
-        call = self._start_call(timeout_s)
+        call = self._start_chain_call(timeout_s)
         finality = call.submit_update(lambda: self._state.finality)
         deliver_results(call, partial(self._state.take_error, finality), should_store=True)
 
@@ -194,6 +197,10 @@ class Session:
 
     def _start_call(self, timeout_s: float) -> Call:
         return Call(self._open_delivery(), timeout_s, TIMEOUT_MARGIN_S)
+
+    def _start_chain_call(self, timeout_s: float) -> Call:
+        self._state.following_process_key = get_process_key()
+        return self._start_call(timeout_s)
 
     def _start_read(self, timeout_s: float) -> Call:
         """A `timeout_s` of 0 or less asks for a witness that the relay has, which takes a transfer."""

@@ -139,7 +139,7 @@ fn describe_block(survey: &Survey, block: &RecentBlock, start: Interval) -> Bloc
     let slowest = (completions.iter().max())
         .map(|&(time, identity)| SlowestMember { identity, time: time.measure_from(start) });
     let unknown_count =
-        iter_summaries(survey).filter(|it| find_unknown_cause(it, block, start).is_some()).count();
+        iter_summaries(survey).filter(|it| has_lost_timeline(it, block, start)).count();
     let member_count = survey.answers.len() - unknown_count;
     let on_time_count =
         times.iter().filter(|it| it.measure_from(start).time_us <= survey.deadline_us).count();
@@ -164,21 +164,9 @@ fn has_restarted(member: &TimedSummary, start: Interval) -> bool {
     Interval::from_claim(member, member.summary.started_at).estimate > start.estimate
 }
 
-/// Returns why `member` cannot know whether it held the witness of `block` in time.
-fn find_unknown_cause(
-    member: &TimedSummary,
-    block: &RecentBlock,
-    start: Interval,
-) -> Option<&'static str> {
-    match member.summary.first_height {
-        _ if find_claim(member, block).is_some() => None,
-        _ if has_restarted(member, start) => Some("restart"),
-        // Nobody is known to have had a timeline of a block without an announcement.
-        Some(height) if height > block.id.height && block.witness_len.is_some() => {
-            Some("no_record")
-        }
-        _ => None,
-    }
+/// Returns true if `member` cannot know whether it held the witness of `block` in time.
+fn has_lost_timeline(member: &TimedSummary, block: &RecentBlock, start: Interval) -> bool {
+    find_claim(member, block).is_none() && has_restarted(member, start)
 }
 
 fn describe_member(
@@ -218,9 +206,14 @@ fn describe_delivery(member: &TimedSummary, block: &RecentBlock, start: Interval
         |time| Interval::from_claim(member, time).estimate as i64 - start.estimate as i64;
     let get_duration_us = |time| get_offset_us(time).max(0) as u64;
     let Some(claim) = find_claim(member, block) else {
-        let unknown_cause = find_unknown_cause(member, block, start);
-        let cause = Some(unknown_cause.unwrap_or("announcement").to_owned());
-        return Delivery { cause, is_unknown: unknown_cause.is_some(), ..Delivery::default() };
+        let is_unknown = has_lost_timeline(member, block, start);
+        // A later first timeline does not show that this one has expired, so that is not unknown.
+        let cause = match member.summary.first_height {
+            _ if is_unknown => "restart",
+            Some(first_height) if first_height > block.id.height => "no_record",
+            _ => "announcement",
+        };
+        return Delivery { cause: Some(cause.to_owned()), is_unknown, ..Delivery::default() };
     };
     let first_cause = if has_restarted(member, start) { "restart" } else { "announcement" };
     let first_wait = (first_cause, get_duration_us(claim.announced_at));

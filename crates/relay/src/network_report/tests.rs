@@ -136,6 +136,29 @@ fn omits_members_without_a_timeline_after_a_restart_from_the_figures() {
 }
 
 #[test]
+fn counts_members_whose_first_timeline_is_a_later_one_as_missing() {
+    let mut survey = create_survey(6);
+    for index in [2, 3, 4, 5] {
+        let summary = get_summary(&mut survey, index);
+        (summary.blocks, summary.first_height) = (Vec::new(), Some(u64::MAX));
+    }
+    let block = &analyze_survey(&survey).blocks[0];
+    assert_eq!((block.missing_count, block.unknown_count, block.two_thirds), (4, 0, None));
+}
+
+#[test]
+#[should_panic(expected = "two of six members count as two thirds")]
+fn two_thirds_are_those_of_the_whole_roster() {
+    let mut survey = create_survey(6);
+    for index in [2, 3, 4, 5] {
+        let summary = get_summary(&mut survey, index);
+        (summary.blocks, summary.started_at) = (Vec::new(), summary.replied_at);
+    }
+    let two_thirds = analyze_survey(&survey).blocks[0].two_thirds;
+    assert_eq!(two_thirds, None, "two of six members count as two thirds");
+}
+
+#[test]
 fn names_a_slow_region_and_a_slow_host_outside_it() {
     let mut survey = create_survey(9);
     delay_members(&mut survey, [2, 5, 4], "peers");
