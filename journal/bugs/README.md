@@ -398,6 +398,7 @@ The [known issues](../../docs/known-issues.md) are those that are still open. So
 | [425](bug-425-gaps-in-fixes.md) | Smaller regressions and gaps in the fixes of bugs 410 to 422 |
 | [426](bug-426-orphaned-worker-undoes-corrections.md) | An orphaned Python worker undid corrections |
 | [427](bug-427-report-hides-partition.md) | `network report` showed a partition as a success (partly open) |
+| [428](bug-428-gaps-in-fixes-of-restores.md) | Gaps in the fixes of bugs 313, 317, 397 and 457 (partly open) |
 | [430](bug-430-old-thread-outlives-directory-lock.md) | A stopped relay's thread deleted a witness that its successor had confirmed |
 | [431](bug-431-repeated-correction-not-durable.md) | The repeat of a failed header correction was confirmed without being durable |
 | [432](bug-432-proofs-stop-at-first-hop.md) | Proofs beyond a signer's burst were never forwarded |

@@ -6,7 +6,7 @@
 
 **Cause.** The cap admitted every own body, and any body while the role was unknown. Both relied on a later eviction, which neither role permits.
 
-**Fix.** While the role is unknown, a body beyond the cap or the limit on the count is refused, and so is a replica once the final bodies exceed the cap.
+**Fix.** While the role is unknown, a body beyond the cap or the limit on the count is refused. Refusing replicas too [lost witnesses](bug-428-gaps-in-fixes-of-restores.md).
 An archive refuses a publish beyond the cap before it signs, and its `/readyz` fails in that turn.
 
 **Cost.** A relay with a full cache stores no new witness until it has caught up, and warns meanwhile. It then writes those that are still in memory.

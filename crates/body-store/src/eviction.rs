@@ -15,7 +15,7 @@ use witness_os::files::is_out_of_space;
 use crate::body_index::{Entry, Index, get_disk_len};
 use crate::deletion::Permit;
 use crate::disk_space::{compute_headroom_bytes, has_gained_space, sync_file_system};
-use crate::{BodyCache, BodyQueue, BodySource, DeletionReason, Role};
+use crate::{BodyCache, BodyQueue, DeletionReason, Role};
 
 /// The cap of a cache that has no other limit, and is no archive.
 pub const DEFAULT_DISK_CACHE_MIB: u32 = 16384;
@@ -153,13 +153,12 @@ impl BodyCache {
         }
     }
 
-    /// Fails if a new own body would keep exceeding `cap_bytes` once it is final, because the role permits
-    /// no eviction. A relay whose role is unknown may exceed it by the bodies that are pinned now.
+    /// Fails if a new own body would keep exceeding `cap_bytes` once it is final, because an archive
+    /// evicts nothing. A relay whose role is unknown admits it, since it may be the only copy.
     pub(crate) fn check_own_cap(
         index: &Index,
         cap_bytes: u64,
         commitment: &Commitment,
-        source: BodySource,
     ) -> Result<(), CacheError> {
         let id = commitment.compute_id();
         let used_bytes = index.get_total_bytes() + index.sum_unwritten_bytes(None);
@@ -167,12 +166,6 @@ impl BodyCache {
             _ if index.get_entry(id).is_some() || index.is_reserved(id) => Ok(()),
             Role::Archive if used_bytes + get_disk_len(commitment.witness_len) > cap_bytes => {
                 Err(CacheError::FullArchive)
-            }
-            Role::Unknown
-                if source == BodySource::Peers
-                    && used_bytes - index.get_pinned_bytes() > cap_bytes =>
-            {
-                Err(CacheError::UnknownRole)
             }
             _ => Ok(()),
         }

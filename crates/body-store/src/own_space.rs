@@ -65,7 +65,6 @@ impl BodyCache {
     pub(crate) fn reserve_space(
         &self,
         commitment: &Commitment,
-        source: BodySource,
         handle_eviction: impl FnMut(CommitmentId),
     ) -> io::Result<SpaceReservation> {
         let _admission_guard = self.admission_lock.lock();
@@ -74,7 +73,7 @@ impl BodyCache {
         let disk_limit_bytes = self.measure_disk_limit(&reserve);
         let cap_bytes = self.get_eviction_threshold();
         let mut index = self.index.lock();
-        Self::check_own_cap(&index, cap_bytes, commitment, source).map_err(io::Error::other)?;
+        Self::check_own_cap(&index, cap_bytes, commitment).map_err(io::Error::other)?;
         let space = self.get_unfinalized_space(&index, disk_limit_bytes);
         if !index.is_pinned(id) && !index.is_reserved(id) && !space.has_room(witness_len) {
             return Err(io::Error::new(ErrorKind::StorageFull, space));
@@ -186,7 +185,7 @@ impl BodyQueue {
     ) -> Result<SpaceReservation, String> {
         self.update_finality();
         let restore_result = self.restore_directory();
-        let reserve = || self.cache.reserve_space(commitment, source, |id| self.report_state(id));
+        let reserve = || self.cache.reserve_space(commitment, |id| self.report_state(id));
         let is_full = |result: &io::Result<_>| result.as_ref().is_err_and(is_out_of_space);
         let mut result = restore_result.and(reserve());
         if is_full(&result) && self.report_missing_files(&self.cache.list_pinned_ids()) {
@@ -225,8 +224,7 @@ impl BodyQueue {
         self.update_finality();
         let (cache, cap_bytes) = (&self.cache, self.cache.get_eviction_threshold());
         let exceeds_cap =
-            BodyCache::check_own_cap(&cache.index.lock(), cap_bytes, &refused, BodySource::Publish)
-                .is_err();
+            BodyCache::check_own_cap(&cache.index.lock(), cap_bytes, &refused).is_err();
         refused.height.saturating_add(1) >= next_height
             && (exceeds_cap || !cache.get_last_unfinalized_space().has_room(refused.witness_len))
     }

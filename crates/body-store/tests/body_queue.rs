@@ -576,15 +576,14 @@ fn unknown_role_refuses_a_body_beyond_the_cap_until_it_may_evict() {
 }
 
 #[test]
-fn unknown_role_refuses_a_replica_once_final_bodies_exceed_the_cap() {
+fn unknown_role_keeps_a_replica_although_final_bodies_exceed_the_cap() {
     let root = tempfile::tempdir().unwrap();
     let store = Store::open_as(root.path(), Role::Unknown, LIMITS);
     for height in 1..=3 {
         store.store_cached_body(&Body::build(height, OWN_KEY));
         store.core.lock().finalized_height = Some(height);
     }
-    let commitment = Body::build(4, OWN_KEY).announcement.commitment;
-    assert!(store.queue.reserve_space(&commitment, BodySource::Peers).is_err());
+    assert!(store.store_cached_body(&Body::build(4, OWN_KEY)).exists());
 }
 
 #[test]

@@ -152,7 +152,7 @@ fn assumes_room_on_a_file_system_that_reports_no_size() {
     let directory = tempfile::tempdir().unwrap();
     let cache = BodyCache { measure_space: Box::new(|_| None), ..open_cache(directory.path()) };
     let commitment = Commitment { witness_len: 60 << 20, ..build_body(3).0 };
-    assert!(cache.reserve_space(&commitment, BodySource::Publish, drop).is_ok());
+    assert!(cache.reserve_space(&commitment, drop).is_ok());
     (1..=2).for_each(|height| assert!(store_body(&cache, height, false).is_empty()));
 }
 
@@ -167,8 +167,7 @@ fn reserve_has_the_size_of_the_largest_own_body_or_of_the_pinned_ones() {
     assert_eq!(update_reserve(), 0);
     let witness_len = 1_000_000;
     let commitments = [1, 2, 3, 4].map(|it| Commitment { witness_len, ..build_body(it).0 });
-    let reservations =
-        commitments.map(|it| cache.reserve_space(&it, BodySource::Publish, drop).unwrap());
+    let reservations = commitments.map(|it| cache.reserve_space(&it, drop).unwrap());
     assert_eq!(update_reserve(), 4);
     drop(reservations);
     assert_eq!(update_reserve(), 1);

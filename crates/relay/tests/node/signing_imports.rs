@@ -258,6 +258,39 @@ async fn an_import_elsewhere_ends_an_unfinished_first_start() {
 }
 
 #[tokio::test]
+async fn a_record_from_minimum_height_0_stays_marked_through_moves_and_file_imports() {
+    let is_marked = |path: &Path| fs::read_to_string(path).unwrap().contains("declared_unused");
+    let [first, second, third] = [(); 3].map(|()| create_with_bare_key());
+    run_command(&first, "key import --min-height 0").unwrap();
+    import_record(&second, &export_record(&first, "first.json")).unwrap();
+    assert!(is_marked(&export_record(&second, "second.json")));
+
+    run_command(&first, "key import --min-height 1").unwrap();
+    let path = export_record(&first, "unmarked.json");
+    assert!(!is_marked(&path));
+    run_command(&third, &format!("key import {} --min-height 0", path.display())).unwrap();
+    assert!(is_marked(&export_record(&third, "third.json")));
+}
+
+#[tokio::test]
+async fn a_repeated_import_of_a_file_does_not_hide_a_restored_snapshot() {
+    let (source, mut node) = (Network::create(1).nodes.remove(0), create_with_bare_key());
+    let (path, block) = (export_record(&source, "record.json"), Block::generate(1, 10));
+    import_record(&node, &path).unwrap();
+    node.start_ready().await;
+    let record = find_record(&node.directory);
+    let snapshot =
+        [record.with_added_extension("lock"), record].map(|it| (fs::read(&it).unwrap(), it));
+    node.publish_witness(&block).await.unwrap();
+    node.kill().await;
+    snapshot.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    fs::remove_dir_all(node.get_data_directory()).unwrap();
+    import_record(&node, &path).unwrap();
+    node.start_ready().await;
+    assert_eq!(try_publish(&node, &block.with_other_witness()).await.1, "witness_conflict");
+}
+
+#[tokio::test]
 async fn another_record_directory_or_link_needs_an_import_that_retires_the_former_record() {
     let (mut node, block) = sign_block(None).await;
     fs::create_dir(node.directory.join("other")).unwrap();

@@ -121,11 +121,18 @@ fn import_state(
     if !is_active {
         state.merge_state(Migration::search_records(paths).0.retire_other_files()?);
     }
-    state.header.is_declared_unused = imported.is_none() && min_height == Some(0);
+    let is_declared_unused = match min_height {
+        Some(min_height) => min_height == 0,
+        None => {
+            let is_file_marked = imported.as_ref().is_some_and(|(_, it)| it.declared_unused);
+            is_file_marked || (is_active && state.header.is_declared_unused)
+        }
+    };
     match imported {
         Some((path, mut interchange)) => {
             state.merge_state(interchange.build_state());
             state.header.min_height = state.header.min_height.max(min_height.unwrap_or(0));
+            paths.apply_boot_marker(&mut state);
             // The mark precedes the record, so that the file cannot activate two.
             let was_imported = std::mem::replace(&mut interchange.imported, true);
             if !was_imported
@@ -141,6 +148,7 @@ fn import_state(
         }
         None => state.header.min_height = min_height.context("pass a file or --min-height")?,
     }
+    state.header.is_declared_unused = is_declared_unused;
     if let RecordStatus::Damaged(_) = status {
         record_file.database.quarantine_file().with_context(|| paths.describe_failure())?;
     }
