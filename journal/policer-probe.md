@@ -22,4 +22,13 @@ Simulated: a policer at 500 Mbit/s, 12 receivers, five blocks of 60 MiB, seeds 1
 | 100 | 1,231; 1,269 | 1,253; 1,279 |
 | 227 | 1,404; 1,532 | 1,401; 1,545 |
 
+On real processes the probe costs more than in the simulator. One machine, a policer at 500 Mbit/s and 100 ms, seven blocks of 60 MiB, three alternating runs, in s:
+
+| | First block | Later blocks: mean; worst | Retransmitted segments |
+|---|---|---|--:|
+| 0.5.0 | 1.50, 1.60, 1.38 | 1.26; 1.29 | 1,800 to 2,100 |
+| With the probe | 1.30, 1.39, 1.66 | 1.33; 1.46 | 9,500 to 10,200 |
+
+That is nearly as many retransmissions as with a forgotten rate, so some probes probably fail to confirm it. That was not traced.
+
 A policer whose bucket holds more than 60 ms of its rate passes the probe. Its rate is then found again in each block, as in the first row.

@@ -8,6 +8,6 @@
 
 **Fix.** A policer needs loss on most connections of the whole upload. Each later upload must confirm the rate with a probe, and a publish starts a new upload. [The decision](../policer-probe.md) has the options.
 
-**Cost.** Behind a real policer, from 25 ms less to 26 ms more for each block (simulated).
+**Cost.** Behind a real policer, from 25 ms less to 26 ms more for each block (simulated), and 70 ms more on real processes.
 
 **Tests.** In `crates/link/tests/rates.rs`: `rate_of_a_policer_that_has_ended_returns_*`, `rate_follows_a_policer_that_becomes_faster` and `lossy_last_receivers_do_not_lower_the_rate_of_the_next_witness`.
