@@ -12,7 +12,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, Option<u64>, u32, Vec<Edit>)| {
     let witness = FIXTURE.get_witness(selector % 3);
     let commitment = witness.announcement.commitment;
     let file = tempfile::NamedTempFile::new_in("/dev/shm").unwrap();
-    let written = write_body(file.path(), &witness.chunks, &|| false).unwrap();
+    let written = write_body(file.path(), &witness.chunks, &|| ()).unwrap();
     append_announcement(&written, &witness.announcement).unwrap();
     fs::write(&file, apply_edits(&fs::read(&file).unwrap(), &edits)).unwrap();
 

@@ -5,11 +5,11 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
 use witness_commitment::{Announcement, Commitment, CommitmentId, VerifiedChunk};
+use witness_os::commit_priority::{CommitWait, yield_to_commits};
 use witness_os::files::{create_directory, is_out_of_space, sync_parent_directory};
 
 use crate::body_file::{BodyReader, append_announcement, get_file_len, write_body};
@@ -73,8 +73,9 @@ pub struct BodyCache {
     /// Locked after those two, and before `index`.
     pub(crate) reserve: Mutex<Reserve>,
     pub(crate) disk_status: Mutex<DiskStatus>,
-    /// So many bodies are queued behind the current write that it must not pause for commits.
-    pub(crate) has_write_backlog: AtomicBool,
+    pub(crate) has_retention: bool,
+    /// What the queue behind the current write permits it to wait for.
+    pub(crate) commit_wait: Mutex<CommitWait>,
     /// The own bodies that had no file at the start. The queue takes and repairs them.
     pub missing_own_ids: Vec<CommitmentId>,
 }
@@ -106,7 +107,8 @@ impl BodyCache {
             write_lock: RwLock::default(),
             reserve: Mutex::default(),
             disk_status: Mutex::default(),
-            has_write_backlog: false.into(),
+            has_retention: limits.retention_blocks.is_some(),
+            commit_wait: CommitWait::CommitsAndPause.into(),
             missing_own_ids: Vec::new(),
         };
         cache.set_role(if crate::is_archive_directory(directory) { Role::Archive } else { role });
@@ -283,16 +285,17 @@ impl BodyCache {
         let path = self.get_path(&entry);
         let partial_path = path.with_extension("partial");
         let yield_until = Instant::now() + YIELD_DURATION_MAX;
-        let can_wait = || {
-            source == BodySource::Peers
-                && Instant::now() < yield_until
-                && !self.has_write_backlog.load(Ordering::Relaxed)
+        let wait_for_disk = || {
+            yield_to_commits(|| match source {
+                BodySource::Peers if Instant::now() < yield_until => *self.commit_wait.lock(),
+                _ => CommitWait::Nothing,
+            })
         };
         if source == BodySource::Publish {
             self.index.lock().remove_earlier_id(id);
         }
         let write_file = || {
-            let file = write_body(&partial_path, chunks, &can_wait)?;
+            let file = write_body(&partial_path, chunks, &wait_for_disk)?;
             if let Some(announcement) = announcement {
                 append_announcement(&file, announcement)?;
                 // The reserve may be longer.

@@ -15,7 +15,6 @@ use witness_commitment::{
     Announcement, CHUNK_LEN, Commitment, RawChunk, VerifiedChunk, split_witness, verify_chunk,
 };
 use witness_os::buffer_pool::Buffer;
-use witness_os::commit_priority::yield_to_commits;
 use witness_os::files::is_unsupported;
 
 const HASH_LEN: usize = 32;
@@ -33,11 +32,11 @@ pub(crate) fn get_file_len(witness_len: u64) -> u64 {
 }
 
 /// Writes the whole witness `chunks` to a new file, or into the blocks of a preallocated one, and returns
-/// that file, not yet synced. While `can_wait`, the write pauses for commits.
+/// that file, not yet synced. Before each batch it calls `wait_for_disk`.
 pub fn write_body(
     path: &Path,
     chunks: &[VerifiedChunk],
-    can_wait: &dyn Fn() -> bool,
+    wait_for_disk: &dyn Fn(),
 ) -> io::Result<File> {
     let file = File::options().write(true).create(true).truncate(false).open(path)?;
     let full_count = chunks.partition_point(|chunk| chunk.get_bytes().len() == CHUNK_LEN);
@@ -45,8 +44,9 @@ pub fn write_body(
     // Direct I/O saves a copy into the page cache and the eviction of those pages. A file system
     // without it, or with a stricter alignment than the buffer pool's, answers EINVAL.
     let direct_file = File::options().write(true).custom_flags(libc::O_DIRECT).open(path);
-    match direct_file.and_then(|direct_file| write_chunks(&direct_file, full_chunks, can_wait)) {
-        Err(error) if is_unsupported(&error) => write_chunks(&file, full_chunks, can_wait)?,
+    match direct_file.and_then(|direct_file| write_chunks(&direct_file, full_chunks, wait_for_disk))
+    {
+        Err(error) if is_unsupported(&error) => write_chunks(&file, full_chunks, wait_for_disk)?,
         result => result?,
     }
     let mut tail = short_chunks.first().map_or(Vec::new(), |chunk| chunk.get_bytes().to_vec());
@@ -68,10 +68,10 @@ pub fn append_announcement(file: &File, announcement: &Announcement) -> io::Resu
 fn write_chunks(
     mut file: &File,
     chunks: &[VerifiedChunk],
-    can_wait: &dyn Fn() -> bool,
+    wait_for_disk: &dyn Fn(),
 ) -> io::Result<()> {
     for batch in chunks.chunks(CHUNKS_PER_WRITE) {
-        yield_to_commits(can_wait);
+        wait_for_disk();
         let mut slices: Vec<_> =
             batch.iter().map(|chunk| IoSlice::new(chunk.get_bytes())).collect();
         let mut remaining = &mut slices[..];
@@ -187,7 +187,7 @@ mod tests {
             // These bytes are not aligned, so the write also takes the buffered path.
             let witness: Bytes = (0..=witness_len).map(|index| (index % 251) as u8).collect();
             let (_, chunks) = split_witness(witness.slice(1..));
-            let file = write_body(&path, &chunks, &|| false).unwrap();
+            let file = write_body(&path, &chunks, &|| ()).unwrap();
             assert_eq!(file.metadata().unwrap().len(), get_file_len(witness_len as u64));
             let reader = BodyReader::open(&path, witness_len as u64).unwrap();
             for chunk in &chunks {

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex};
 use tracing::{debug, warn};
 use witness_commitment::{Announcement, Commitment, CommitmentId, VerifiedChunk};
+use witness_os::commit_priority::CommitWait;
 use witness_os::files::DISK_ADVICE;
 
 use crate::deletion::Permit;
@@ -15,19 +16,18 @@ use crate::eviction::CacheError;
 use crate::file_check::FileScan;
 use crate::repair_queue::RepairQueue;
 use crate::{
-    BodyCache, BodyHost, BodySource, DeletionReason, READ_RETRY_DELAY, is_transient_error,
+    BodyCache, BodyHost, BodySource, DeletionReason, READ_RETRY_DELAY, Role, is_transient_error,
 };
 
 /// A body is written this long after it completes, when this node has forwarded it and its
 /// validator has read it.
 const WRITE_DELAY: Duration = Duration::from_millis(400);
 
-/// The waiting bodies that have left the memory cache. Beyond this the oldest of them is not stored.
-const QUEUED_BYTES_MAX: u64 = 128 << 20;
+/// The default limit on the unwritten bodies that have left the memory cache.
+pub const QUEUED_BYTES_MAX: u64 = 128 << 20;
 
-/// With more than this queued behind it, a write waits neither for `WRITE_DELAY` nor for commits.
-/// So only the disk's own speed can take the queue to `QUEUED_BYTES_MAX`.
-const BACKLOG_BYTES: u64 = QUEUED_BYTES_MAX / 4;
+/// With more than this queued behind it, a write skips `WRITE_DELAY`, and waits less for commits.
+const BACKLOG_BYTES: u64 = 32 << 20;
 
 /// How often the writer looks for pinned bodies whose files were removed or truncated, and updates the
 /// reserve.
@@ -37,11 +37,15 @@ struct Write {
     commitment: Commitment,
     chunks: Vec<VerifiedChunk>,
     due_at: Instant,
+    is_own: bool,
 }
 
 #[derive(Default)]
 struct Jobs {
     writes: VecDeque<Write>,
+    /// The body that the writer has taken from `writes`.
+    running_write: Option<Commitment>,
+    queued_bytes_max: u64,
     removals: Vec<Permit>,
     repairs: RepairQueue,
     /// The core bounds the chunks that it is loading.
@@ -75,7 +79,7 @@ pub struct BodyQueue {
 
 impl BodyQueue {
     pub fn new(mut cache: BodyCache, host: Box<dyn BodyHost>) -> Self {
-        let mut jobs = Jobs::default();
+        let mut jobs = Jobs { queued_bytes_max: QUEUED_BYTES_MAX, ..Jobs::default() };
         for id in std::mem::take(&mut cache.missing_own_ids) {
             jobs.repairs.schedule_retry(id, Duration::ZERO);
         }
@@ -95,7 +99,8 @@ impl BodyQueue {
     }
 
     pub fn queue_write(&self, commitment: Commitment, chunks: Vec<VerifiedChunk>) {
-        if !self.cache.needs_body(&commitment, self.is_own(&commitment)) {
+        let is_own = self.is_own(&commitment);
+        if !self.cache.needs_body(&commitment, is_own) {
             return;
         }
         let mut jobs = self.jobs.lock();
@@ -104,36 +109,66 @@ impl BodyQueue {
             Some(write) => write.chunks = chunks,
             None => {
                 let due_at = Instant::now() + WRITE_DELAY;
-                jobs.writes.push_back(Write { commitment, chunks, due_at });
+                jobs.writes.push_back(Write { commitment, chunks, due_at, is_own });
             }
         }
-        self.update_backlog(&jobs);
+        self.update_commit_wait(&jobs);
         drop(jobs);
         self.writer_has_work.notify_one();
         self.limit_queued_bytes();
     }
 
-    /// Returns true if the writes that wait for the disk are a quarter of those that may.
+    /// Returns true if more than `BACKLOG_BYTES` are queued behind the next write.
     pub fn has_write_backlog(&self) -> bool {
         is_backlog(self.jobs.lock().writes.iter().skip(1))
     }
 
-    fn update_backlog(&self, jobs: &Jobs) {
-        self.cache.has_write_backlog.store(is_backlog(jobs.writes.iter()), Ordering::Relaxed);
+    /// A block waits for the fsync of its commitment, so a cache write always yields to it, and is dropped
+    /// on a saturated disk. A body that must be kept is dropped only if the disk is slower than the download.
+    fn update_commit_wait(&self, jobs: &Jobs) {
+        let must_keep_bodies = || {
+            self.cache.has_retention
+                || self.cache.index.lock().get_role() != Role::Cache
+                || jobs.writes.iter().any(|write| write.is_own)
+        };
+        let wait = if is_backlog(jobs.writes.iter()) && must_keep_bodies() {
+            CommitWait::Nothing
+        } else if is_backlog(jobs.writes.iter().skip(1)) {
+            CommitWait::RunningCommit
+        } else {
+            CommitWait::CommitsAndPause
+        };
+        *self.cache.commit_wait.lock() = wait;
     }
 
-    /// Enforces `QUEUED_BYTES_MAX`, but keeps one body of any size. Call it after each download,
-    /// which may have displaced waiting bodies from the memory cache.
+    /// Replaces [`QUEUED_BYTES_MAX`], and enforces the new limit.
+    pub fn set_queued_bytes_max(&self, queued_bytes_max: u64) {
+        self.jobs.lock().queued_bytes_max = queued_bytes_max;
+        self.limit_queued_bytes();
+    }
+
+    /// Drops the oldest writes, own ones last, until the unwritten bodies outside the memory cache fit
+    /// their limit. It keeps one of any size. Call it after each eviction from the memory cache.
     pub fn limit_queued_bytes(&self) {
+        let jobs = self.jobs.lock();
+        let (running_write, queued_bytes_max) = (jobs.running_write, jobs.queued_bytes_max);
+        let (own, others): (Vec<_>, _) = jobs.writes.iter().partition(|write| write.is_own);
+        let waiting = others.iter().chain(&own).map(|write| write.commitment);
+        // The running write cannot be dropped, so it is the last.
+        let mut queued = VecDeque::from_iter(waiting.chain(running_write));
+        drop(jobs);
         let is_over_limit = |commitments: &VecDeque<Commitment>| {
             commitments.len() > 1
-                && commitments.iter().map(|it| it.witness_len).sum::<u64>() > QUEUED_BYTES_MAX
+                && commitments.iter().map(|it| it.witness_len).sum::<u64>() > queued_bytes_max
         };
-        let mut queued = self.jobs.lock().writes.iter().map(|write| write.commitment).collect();
         if !is_over_limit(&queued) {
             return;
         }
-        queued.retain(|it| self.host.list_chunks_to_store(&it.compute_id()).is_none());
+        queued.retain(|it| {
+            let id = it.compute_id();
+            self.host.list_chunks_to_store(&id).is_none()
+                && (running_write != Some(*it) || !self.cache.has_body(id))
+        });
         while is_over_limit(&queued)
             && let Some(skipped) = queued.pop_front()
         {
@@ -307,15 +342,17 @@ impl BodyQueue {
                 || is_backlog(jobs.writes.iter().skip(1)))
                 && let Some(write) = jobs.writes.pop_front()
             {
-                self.update_backlog(&jobs);
+                jobs.running_write = Some(write.commitment);
                 drop(jobs);
                 self.update_finality();
+                self.update_commit_wait(&self.jobs.lock());
                 if !self.cache.would_evict_later_body(&write.commitment)
                     && !self.write_body(&write.commitment, &write.chunks)
                 {
                     let id = write.commitment.compute_id();
                     self.jobs.lock().repairs.schedule_retry(id, Duration::ZERO);
                 }
+                self.jobs.lock().running_write = None;
             } else if jobs.is_closed {
                 drop(jobs);
                 return self.update_markers();

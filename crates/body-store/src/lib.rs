@@ -56,7 +56,7 @@ pub use body_file::{
     write_body,
 };
 pub use body_index::get_disk_len;
-pub use body_queue::BodyQueue;
+pub use body_queue::{BodyQueue, QUEUED_BYTES_MAX};
 pub use deletion::{DeletionReason, Role};
 pub use disk_space::compute_headroom_bytes;
 pub use eviction::DEFAULT_DISK_CACHE_MIB;

@@ -153,8 +153,11 @@ impl Store {
             host,
         ));
         let threads = [BodyQueue::run_writer, BodyQueue::run_reader].map(|run| {
-            let queue = queue.clone();
-            thread::spawn(move || run(&queue))
+            let (queue, group) = (queue.clone(), witness_os::threads::ThreadGroup::get_current());
+            thread::spawn(move || {
+                group.enter();
+                run(&queue)
+            })
         });
         Self { queue, directory, core, reports, threads: threads.into() }
     }
@@ -504,28 +507,77 @@ fn reports_a_changed_byte_without_a_read() {
     assert!(is_reported, "the scan misses the changed byte");
 }
 
-/// An expected failure: the limit omits the body that is being written.
-#[test]
-#[should_panic(expected = "a slow disk holds 180 MiB")]
-fn slow_disk_holds_at_most_128_mib_beside_the_memory_cache() {
-    const WITNESS_MIB: usize = 60;
-    let (root, barrier) = (tempfile::tempdir().unwrap(), Arc::new(Barrier::new(2)));
-    let store = Store::open_as(root.path(), Role::Cache, CacheLimits::default());
+const LARGE_WITNESS_MIB: usize = 60;
+
+/// Returns a function that queues the write of a large body, for a height and a key.
+fn build_large_writer(store: &Store) -> impl Fn(u64, [u8; 32]) {
+    let (witness_root, chunks) = split_witness(vec![7; LARGE_WITNESS_MIB << 20].into());
+    move |height, key| {
+        let base = Body::build(height, key).announcement.commitment;
+        let witness_len = (LARGE_WITNESS_MIB << 20) as u64;
+        store.queue.queue_write(Commitment { witness_len, witness_root, ..base }, chunks.clone());
+    }
+}
+
+/// Returns when the writer has taken the write of `queue_write`, and waits for the returned barrier.
+fn block_writer(store: &Store, queue_write: impl FnOnce()) -> Arc<Barrier> {
+    let barrier = Arc::new(Barrier::new(2));
     store.core.lock().write_barrier = Some(barrier.clone());
-    let (witness_root, chunks) = split_witness(vec![7; WITNESS_MIB << 20].into());
-    let (base, witness_len) =
-        (Body::build(1, OTHER_KEY).announcement.commitment, (WITNESS_MIB << 20) as u64);
-    let queue_write = |height| {
-        let commitment = Commitment { height, witness_len, witness_root, ..base };
-        store.queue.queue_write(commitment, chunks.clone());
-    };
-    queue_write(1);
+    queue_write();
     barrier.wait();
-    (2..=6).for_each(queue_write);
+    barrier
+}
+
+#[test]
+fn slow_disk_holds_at_most_128_mib_beside_the_memory_cache_and_drops_an_own_body_last() {
+    let root = tempfile::tempdir().unwrap();
+    let store = Store::open_as(root.path(), Role::Cache, CacheLimits::default());
+    let queue_write = build_large_writer(&store);
+    let barrier = block_writer(&store, || queue_write(1, OTHER_KEY));
+    queue_write(2, OWN_KEY);
+    (3..=6).for_each(|height| queue_write(height, OTHER_KEY));
     let dropped_count = store.reports.try_iter().filter(|it| *it == Report::StorageError).count();
     barrier.wait();
-    let held_mib = (6 - dropped_count) * WITNESS_MIB;
+    let held_mib = (6 - dropped_count) * LARGE_WITNESS_MIB;
     assert!(held_mib <= 128, "a slow disk holds {held_mib} MiB");
+    store.assert_reports([Report::Stored(1), Report::Stored(2)]);
+}
+
+/// Returns true if a write waits for a running commit, with a large body of `key` queued behind it.
+fn is_backlog_waiting_for_commit(role: Role, retention_blocks: Option<u32>, key: [u8; 32]) -> bool {
+    let root = tempfile::tempdir().unwrap();
+    let limits = CacheLimits { retention_blocks, ..CacheLimits::default() };
+    let store = Store::open_as(root.path(), role, limits);
+    let queue_write = build_large_writer(&store);
+    let barrier = block_writer(&store, || store.receive_body(&Body::build(1, OTHER_KEY)));
+    (2..=3).for_each(|height| queue_write(height, key));
+    let has_written_bytes = || {
+        let mut files = store.directory.read_dir().unwrap().flatten();
+        files.any(|file| file.metadata().is_ok_and(|it| it.len() >= WITNESS_LEN as u64))
+    };
+    // The wait of a write ends after 5 s in any case.
+    let deadline = std::time::Instant::now() + Duration::from_secs(3);
+    let is_waiting = witness_os::commit_priority::run_commit(|| {
+        barrier.wait();
+        while !has_written_bytes() && std::time::Instant::now() < deadline {
+            thread::sleep(Duration::from_millis(10));
+        }
+        !has_written_bytes()
+    });
+    store.wait_for_report(Report::Stored(1));
+    is_waiting
+}
+
+#[test]
+fn backlog_of_cache_writes_waits_for_a_running_commit() {
+    assert!(is_backlog_waiting_for_commit(Role::Cache, None, OTHER_KEY));
+}
+
+#[test]
+fn backlog_of_archived_retained_or_own_bodies_waits_for_no_commit() {
+    assert!(!is_backlog_waiting_for_commit(Role::Archive, None, OTHER_KEY));
+    assert!(!is_backlog_waiting_for_commit(Role::Cache, Some(1000), OTHER_KEY));
+    assert!(!is_backlog_waiting_for_commit(Role::Cache, None, OWN_KEY));
 }
 
 #[test]

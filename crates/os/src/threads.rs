@@ -30,7 +30,7 @@ pub struct ThreadGroup {
     stop_started: Condvar,
     /// Each receiver disconnects when its thread's function has ended.
     threads: Mutex<Vec<(JoinHandle<()>, mpsc::Receiver<()>)>>,
-    pub(crate) commits: Mutex<Commits>,
+    pub(crate) commits: Commits,
 }
 
 impl ThreadGroup {
@@ -42,7 +42,7 @@ impl ThreadGroup {
             is_stopping: Mutex::default(),
             stop_started: Condvar::new(),
             threads: Mutex::default(),
-            commits: Mutex::default(),
+            commits: Commits::default(),
         })
     }
 

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use witness_commitment::CHUNK_LEN;
 use witness_os::buffer_pool::{Buffer, PartialBuffer};
-use witness_os::commit_priority::{run_commit, yield_to_commits};
+use witness_os::commit_priority::{CommitWait, run_commit, yield_to_commits};
 use witness_os::files::{create_directory, replace_file};
 
 /// The only test that takes pooled buffers, since the pool is shared by the process.
@@ -49,26 +49,43 @@ fn replaced_file_is_readable_by_all_and_leaves_no_temporary_file() {
 
 #[test]
 fn write_yields_to_a_running_commit_until_its_deadline() {
-    let deadline = Instant::now() + Duration::from_millis(100);
-    run_commit(|| yield_to_commits(|| Instant::now() < deadline));
-    assert!(Instant::now() >= deadline);
+    let yield_until = |deadline, wait| {
+        yield_to_commits(|| if Instant::now() < deadline { wait } else { CommitWait::Nothing });
+    };
+    for wait in [CommitWait::CommitsAndPause, CommitWait::RunningCommit] {
+        let deadline = Instant::now() + Duration::from_millis(100);
+        run_commit(|| yield_until(deadline, wait));
+        assert!(Instant::now() >= deadline);
 
+        let deadline = Instant::now() + Duration::from_secs(60);
+        yield_until(deadline, wait);
+        assert!(Instant::now() < deadline);
+    }
+}
+
+#[test]
+fn write_that_waits_for_the_running_commit_does_not_wait_for_the_next() {
     let deadline = Instant::now() + Duration::from_secs(60);
-    yield_to_commits(|| Instant::now() < deadline);
-    assert!(Instant::now() < deadline);
+    run_commit(|| {
+        yield_to_commits(|| {
+            assert!(Instant::now() < deadline, "consecutive commits starve the write");
+            run_commit(|| CommitWait::RunningCommit)
+        })
+    });
 }
 
 #[test]
 fn write_yields_only_to_the_commits_of_its_thread_group() {
     let group = witness_os::threads::ThreadGroup::get_current();
     let has_yielded = |is_same_group| {
-        let (group, has_yielded) = (group.clone(), std::cell::Cell::new(false));
+        let (group, poll_count) = (group.clone(), std::cell::Cell::new(0));
         let write = std::thread::spawn(move || {
             if is_same_group {
                 group.enter();
             }
-            yield_to_commits(|| !has_yielded.replace(true));
-            has_yielded.get()
+            let waits = [CommitWait::CommitsAndPause, CommitWait::Nothing];
+            yield_to_commits(|| waits[poll_count.replace(poll_count.get() + 1)]);
+            poll_count.get() > 1
         });
         write.join().unwrap()
     };

@@ -1,4 +1,4 @@
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use witness_commitment::{Hash, PublicKey, Signature, split_witness};
 

@@ -206,6 +206,10 @@ impl<S: ChunkScheme> Node<S> {
         self.actions.len()
     }
 
+    pub fn count_evicted_bodies(&self) -> u64 {
+        self.counters.bodies_evicted
+    }
+
     pub fn get_header_height(&self) -> Option<u64> {
         self.store.get_header_height()
     }

@@ -30,7 +30,11 @@ impl Driver {
     }
 
     fn execute_queued_actions_and(&mut self, further_count_max: usize) {
-        let queued_count = self.relay.engine.query_node(|node| node.count_queued_actions());
+        let (queued_count, evicted_count) = (self.relay.engine)
+            .query_node(|node| (node.count_queued_actions(), node.count_evicted_bodies()));
+        if std::mem::replace(&mut self.evicted_count, evicted_count) != evicted_count {
+            self.relay.body_queue.limit_queued_bytes();
+        }
         for _ in 0..queued_count + further_count_max {
             let Some(action) = self.relay.engine.call_engine(|engine, now| engine.poll_action(now))
             else {
@@ -104,7 +108,6 @@ impl Driver {
             Action::ChunksReadable(block) => relay.waiters.wake_block(block, Interest::Chunks),
             Action::BodyCompleted(commitment) => {
                 relay.body_queue.ensure_own_body(commitment);
-                relay.body_queue.limit_queued_bytes();
                 self.record_completion(&commitment);
             }
             Action::PublishUnreached(height) => {

@@ -48,6 +48,8 @@ pub(crate) struct Driver {
     /// When the node caught up.
     ready_at: Option<Timestamp>,
     last_completed_at: Timestamp,
+    /// The evictions from the memory cache that the write queue has accounted for.
+    evicted_count: u64,
 }
 
 impl Driver {
@@ -72,6 +74,7 @@ impl Driver {
             has_pending_actions: true,
             ready_at: None,
             last_completed_at: 0,
+            evicted_count: 0,
         }
     }
 

@@ -371,8 +371,7 @@ fn write_archive(directory: &std::path::Path, witness_count: u64) {
         let (id, producer) =
             (announcement.commitment.compute_id(), announcement.commitment.producer);
         let path = directory.join(format!("bodies/{id}-100-{height}.cached"));
-        append_announcement(&write_body(&path, &chunks, &|| false).unwrap(), &announcement)
-            .unwrap();
+        append_announcement(&write_body(&path, &chunks, &|| ()).unwrap(), &announcement).unwrap();
         let record = StoreRecord::Commitment(*announcement);
         add_record(format!("commitment/{height:020}/{hash}/{producer}"), record);
         add_record(
