@@ -32,6 +32,7 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [transfer-units](transfer-units.md) | No larger chunks; paced offers, batched requests, and a backlog that fits the memory cache |
 | [hand-over](hand-over.md) | Reads through shared buffers; HTTP is near a bare socket; memory returns to the cache's size |
 | [history](history.md) | A range is a window of ordinary downloads, found through bitmaps; the roster marks archives |
+| [durable-updates](durable-updates.md) | A post of headers waits for its commit, and a start completes an interrupted view |
 | [archive-survey](archive-survey.md) | An archive asks its peers for the commitments of final heights, and keeps old turns outside its view |
 | [clients](clients.md) | The Go and Python sessions merge at once and retry by themselves; one suite for three clients |
 | [access-and-keys](access-and-keys.md) | A reader has its own limits and no side effect; a key file is plain, encrypted or a pointer to Web3Signer |

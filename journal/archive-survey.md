@@ -51,7 +51,7 @@ The survey was not timed with 50 peers, or with over 66,000 stored witnesses.
 
 ## Left as it is
 
-- **A crash loses the headers of the last 3 s.** A durable post would put an fsync between a header and its read, and make a full disk refuse it. Each finality already writes all earlier headers, the validator
+- **A crash lost the headers of the last 3 s,** until [bug 512](bugs/bug-512-crash-loses-recent-headers.md) was fixed. A durable post would put an fsync between a header and its read, and make a full disk refuse it. Each finality already writes all earlier headers, the validator
   sends the unfinalized ones again, and the survey needs none. So an archive loses no witness by it.
 - **A relay that never got a turn passes on none of its witnesses** ([bug 135](bugs/bug-135-old-turn-missing.md)). The survey does not help: its replies prove a signature, and not a turn. An archive counts those heights as missing.
 - **One unreadable final block in [a run with 176 faults](independent-check-0.5.md)** did not recur in nine new runs of another tester's load script, four of them with an archive. Its cause stays unknown.

@@ -1,11 +1,13 @@
-# Bug 512: a crash loses the headers of the last 3 s (open)
+# Bug 512: a crash loses the headers of the last 3 s
 
 **Found by** a language model that wrote none of the code, in the final check of 0.5.0.
 
-**Symptom.** A post of headers succeeds, and after a crash their reads get `awaiting_header` until the next post.
+**Symptom.** A post of headers succeeded, and after a crash their reads got `awaiting_header` until the next post.
 
-**Cause.** A header waits up to `DEFERRED_RECORD_DELAY_US` for a write.
+**Cause.** A header waited up to `DEFERRED_RECORD_DELAY_US` for a write, and the reply did not.
 
-**Fix.** None. A durable post would put an fsync between a header and its read, and a full disk would refuse it: [the decision](../archive-survey.md#left-as-it-is). A `Session` posts the unfinalized headers again.
+**Fix.** The header applies in memory at once, and the reply waits for its commit: [the decision](../durable-updates.md#headers). On a failing or hung disk the reply has `"durable": false`.
 
-**Test.** The expected failure `confirmed_header_survives_an_immediate_crash` in `crates/relay/tests/node/headers.rs`. There, `header_releases_a_witness_while_nothing_can_be_written_and_is_stored_later` shows that the timeout writes it.
+**Cost.** One commit for each post that changes a header.
+
+**Test.** `confirmed_header_survives_an_immediate_crash` and `post_of_a_header_reports_whether_it_is_durable` in `crates/relay/tests/node/headers.rs`.

@@ -1,11 +1,15 @@
-# Bug 513: a crash during `PUT /v1/chain` leaves a part of it (open)
+# Bug 513: a crash during `PUT /v1/chain` leaves a part of it
 
 **Found by** a language model, reviewing its own fix of [bug 327](bug-327-view-applies-in-part.md).
 
-**Symptom.** After a crash before the reply, the finality is between the old and the new one, or later headers of the call are absent. A repeat of the call completes it.
+**Symptom.** After a crash before the reply, the finality was between the old and the new one, or later headers of the call were absent.
 
-**Cause.** Finality rises by 1,024 headers in each commit, and a long list of headers has several commits, so that neither delays a live block. By reading, a commit can also fall between the first step's headers and its view.
+**Cause.** Finality rises by 1,024 headers in each commit, and a long list of headers has several commits, so that neither delays a live block.
+Also, the driver queued the records of one call of the core one by one, so a commit could fall between them.
 
-**Fix.** None yet. Untried: store the target finality with the first step, and resume at the start.
+**Fix.** The first commit also has a `PendingUpdate` with the rest of the call, which a start completes. The records of one call of the core are in one commit: [the decision](../durable-updates.md#views).
 
-**Test.** The expected failure `view_applies_wholly_or_not_at_all_across_a_crash` in `crates/relay/tests/node/headers.rs` shows the finality. The headers have no test.
+**Cost.** The new headers of a long view are written twice. 0.5.0 refuses a store that has a `PendingUpdate`.
+
+**Test.** `view_applies_wholly_or_not_at_all_across_a_crash` and `start_completes_the_headers_of_an_interrupted_view_and_keeps_a_later_correction` in `crates/relay/tests/node/headers.rs`;
+`no_batch_has_a_part_of_the_records_that_are_queued_atomically` in `crates/relay/src/storage/record_queue.rs`.

@@ -30,7 +30,7 @@ mod wait_meter;
 
 pub use interface::*;
 pub use node::{FollowerReport, Node, PREFETCH_BLOCKS_MAX};
-pub use record::{Record, StoredState};
+pub use record::{PendingUpdate, Record, StoredState};
 pub use timelines::RecentBlock;
 pub use witness_api_types::PeerLabel;
 pub use witness_api_types::report::*;

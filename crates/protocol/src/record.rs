@@ -6,7 +6,18 @@ use serde::{Deserialize, Serialize};
 use witness_commitment::{Commitment, CommitmentId, PublicKey};
 use witness_commitment_store::Restored;
 
-use crate::{StoreRecord, StoredRosters};
+use crate::{BlockId, PostedHeader, StoreRecord, StoredRosters};
+
+/// What remains of a chain update that takes several commits. It is written with the first one, so that a
+/// start completes an update that a crash has interrupted.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PendingUpdate {
+    pub id: u64,
+    pub epoch: u64,
+    pub finalized_height: Option<u64>,
+    /// None of them corrects a header, so a stored header of the same block is equal or later.
+    pub headers: Vec<PostedHeader>,
+}
 
 /// One durable write. [`StoredState::apply_record`] defines its effect.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,6 +36,9 @@ pub enum Record {
         commitment: Commitment,
         was_final: bool,
     },
+    PendingUpdate(PendingUpdate),
+    /// Removes the [`PendingUpdate`] with this ID.
+    RemovePendingUpdate(u64),
     /// Answer a `StoreRecord::Commitment` with `Event::CommitmentPersisted`.
     #[serde(untagged)]
     Store(StoreRecord),
@@ -50,6 +64,8 @@ pub struct StoredState {
     pub published_ids: BTreeSet<CommitmentId>,
     /// The same for [`Record::EarlierEpoch`], with `was_final`.
     pub earlier_ids: BTreeMap<CommitmentId, bool>,
+    /// By ID. The host passes them to [`Node::resume_update`](crate::Node::resume_update).
+    pub pending_updates: BTreeMap<u64, PendingUpdate>,
     /// The bodies in the disk cache. No record changes this field.
     pub bodies: BTreeSet<CommitmentId>,
 }
@@ -63,7 +79,25 @@ impl StoredState {
             Record::EarlierEpoch { commitment, was_final } => {
                 self.earlier_ids.insert(commitment.compute_id(), was_final);
             }
+            Record::PendingUpdate(update) => _ = self.pending_updates.insert(update.id, update),
+            Record::RemovePendingUpdate(id) => _ = self.pending_updates.remove(&id),
             Record::Store(record) => self.store.apply_record(record),
         }
+    }
+
+    /// Moves the headers of the `pending_updates` into the store, and returns those that have changed it.
+    pub fn restore_pending_headers(&mut self) -> Vec<PostedHeader> {
+        let mut changed_headers = Vec::new();
+        for update in self.pending_updates.values_mut().filter(|it| it.epoch == self.store.epoch) {
+            for header in std::mem::take(&mut update.headers) {
+                let block = BlockId { height: header.height, block_hash: header.block_hash };
+                let stored = self.store.headers.get(&block);
+                if stored.is_none_or(|it| *it == header.get_header().into()) {
+                    self.store.headers.insert(block, header);
+                    changed_headers.push(header);
+                }
+            }
+        }
+        changed_headers
     }
 }

@@ -352,7 +352,7 @@ fn open_relay(
 ) -> Result<(Arc<RelayState>, Driver)> {
     config.validate()?;
     let files = config.read_files()?;
-    let Storage { record_store, records, body_cache, signing_records, stored } =
+    let Storage { record_store, records, body_cache, signing_records, mut stored } =
         Storage::open(config, &files)?;
     let signers = Signers::start(config, &files.identity_key, signing_records)?;
 
@@ -368,6 +368,7 @@ fn open_relay(
 
     let identity_key = files.identity_key.clone();
     let clock = Clock::start();
+    let pending_updates = std::mem::take(&mut stored.pending_updates);
     let mut node = Node::new(
         clock.get_time(),
         build_node_config(config, files, signers.list_producers()),
@@ -376,6 +377,7 @@ fn open_relay(
     node.set_has_credible_records(signers.has_credible_records());
     let retention_blocks = config.storage.retention_blocks.map(u64::from);
     node.configure_history(clock.get_time(), retention_blocks, body_cache.is_archive());
+    pending_updates.values().for_each(|update| node.resume_update(clock.get_time(), update));
     let engine = match wrapper {
         Some(wrap_node) => wrap_node(node),
         None => Box::new(node),

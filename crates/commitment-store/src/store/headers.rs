@@ -37,6 +37,15 @@ impl CommitmentStore {
         previous.producer != header.producer || header.witness_root.is_some_and(is_new_root)
     }
 
+    /// Returns true if [`Self::add_header`] would write no record for `header`.
+    pub fn has_header_record(&self, header: &PostedHeader) -> bool {
+        let key = CommitmentKey::from(header.get_header());
+        self.chain.has_header(&key)
+            && (header.witness_root.is_none()
+                || (header.witness_root == self.chain.get_header_root(&key)
+                    && !self.may_be_outdated_root(&key)))
+    }
+
     /// A header stays for as long as its body, which no read would get without it.
     pub(super) fn update_header_eviction(&mut self, key: CommitmentKey) {
         if self.chain.has_header(&key) {

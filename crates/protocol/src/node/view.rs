@@ -71,6 +71,27 @@ impl<S: ChunkScheme> Node<S> {
         Ok(overriding_turns)
     }
 
+    /// Records the rest of the chain update whose first step has just applied.
+    pub fn begin_pending_update(&mut self, mut update: PendingUpdate) {
+        update.headers.retain(|header| !self.store.has_header_record(header));
+        self.actions.push_back(Action::Persist(Record::PendingUpdate(update)));
+    }
+
+    /// Call it when the [`PendingUpdate`] with this `id` has applied, or its epoch has ended.
+    pub fn end_pending_update(&mut self, id: u64) {
+        self.actions.push_back(Action::Persist(Record::RemovePendingUpdate(id)));
+    }
+
+    /// Completes a stored `update`. Call it after [`Self::configure_history`].
+    /// [`StoredState::restore_pending_headers`] has applied its headers.
+    pub fn resume_update(&mut self, now: Timestamp, update: &PendingUpdate) {
+        if let Some(height) = update.finalized_height {
+            // It fails only if a higher epoch has replaced the view.
+            _ = self.update_chain(now, &ChainView::from_finality(update.epoch, height));
+        }
+        self.end_pending_update(update.id);
+    }
+
     /// Call it when [`Self::check_publish`] returns `TooManyBlocks`. It asks the peers for `block`.
     pub fn prepare_publish(&mut self, now: Timestamp, block: BlockId) {
         self.store.prepare_publish(now, block);

@@ -10,11 +10,14 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use tokio::sync::OwnedMutexGuard;
+use tokio::time::timeout;
 use witness_client::types::{ChainBody, ChainRequest, FinalizedBody, RosterResult, ScheduleBody};
 use witness_protocol::{
-    ChainView, PostedHeader, Roster, RosterError, ScheduleUpdate, Timestamp, VersionedTurn,
+    ChainView, PendingUpdate, PostedHeader, Roster, RosterError, ScheduleUpdate, Timestamp,
+    VersionedTurn,
 };
 
+use super::disk_stalls::STALL_DURATION_MIN;
 use super::extract::{JsonBody, NoFields, Query, parse_json};
 use super::{Api, ApiError, ApiState, Cause, run_blocking};
 use crate::engine_handle::RelayNode;
@@ -41,12 +44,14 @@ pub(super) struct EpochQuery {
 }
 
 impl Api {
-    /// Merges `update` into the relay's view. Returns the turns that stay in force against it.
+    /// Merges `update` into the relay's view, and records the `rest` of its call in the same commit. Returns
+    /// the turns that stay in force against it.
     fn merge_view(
         &self,
         update: &ChainView,
         headers: Vec<PostedHeader>,
         may_raise_epoch: bool,
+        rest: Option<PendingUpdate>,
     ) -> Result<Vec<VersionedTurn>, ApiError> {
         let not_applied = self.relay.engine.update_node(|node, now| {
             if !may_raise_epoch {
@@ -58,7 +63,8 @@ impl Api {
             for header in &headers {
                 self.header_corrections.record_header(node, header);
             }
-            node.update_chain_with_headers(now, update, headers)
+            let result = node.update_chain_with_headers(now, update, headers);
+            result.inspect(|_| rest.into_iter().for_each(|it| node.begin_pending_update(it)))
         })?;
         self.relay.waiters.wake_all();
         Ok(not_applied)
@@ -75,41 +81,67 @@ impl Api {
     ) -> Result<ChainBody, ApiError> {
         let finality = ChainView { roster_version: None, ..update.with_turns(Vec::new()) };
         let engine = &self.relay.engine;
-        let find_step = || engine.query_node(|node| find_finality_step(node, &finality));
         let mut later_headers = Vec::new();
         // A higher epoch removes the headers that precede it, so it takes all in one hold of the core's lock.
         if engine.query_node(|node| node.get_chain_view().epoch) == update.epoch {
             if headers.len() > HEADERS_PER_UPDATE {
                 let index =
                     engine.query_node(|node| headers.iter().rposition(|it| needs_view(node, it)));
+                let index = index.max(self.pending_headers.find_last_repeat(&headers));
                 later_headers = headers.split_off(index.map_or(0, |index| index + 1));
             }
-            if let Some(height) = find_step() {
+            if let Some(height) = engine.query_node(|node| find_finality_step(node, &finality)) {
                 engine.query_node(|node| node.check_chain_update(&update))?;
                 update.finalized_height = Some(height);
             }
         }
-        let not_applied = self.merge_view(&update, headers, may_raise_epoch)?;
-        let first_sequence = self.pending_headers.insert_headers(update.epoch, &later_headers);
+        let id = self.pending_headers.allocate_sequences(later_headers.len());
+        let has_steps = update.finalized_height != finality.finalized_height;
+        let rest = (has_steps || !later_headers.is_empty()).then(|| PendingUpdate {
+            id,
+            epoch: update.epoch,
+            finalized_height: finality.finalized_height,
+            headers: later_headers.clone(),
+        });
+        let has_rest = rest.is_some();
+        let not_applied = self.merge_view(&update, headers, may_raise_epoch, rest)?;
+        self.pending_headers.insert_headers(update.epoch, id, &later_headers);
         drop(view_guard);
-        let apply_header = |node: &mut RelayNode, now, index: usize| {
-            let sequence = first_sequence + index as u64;
-            self.apply_pending_headers(node, now, later_headers[index].height, sequence)
-        };
-        let result = self.run_header_batches(update.epoch, later_headers.len(), apply_header).await;
-        result.inspect_err(|_| self.pending_headers.discard_epoch(update.epoch))?;
-        while update.finalized_height != finality.finalized_height {
-            // The last step reports the error.
-            _ = self.sync_records().await;
-            update = ChainView {
-                finalized_height: find_step().or(finality.finalized_height),
-                ..finality.clone()
-            };
-            self.merge_view(&update, Vec::new(), false)?;
+        if has_rest {
+            let result = self.complete_update(id, &later_headers, update, finality).await;
+            engine.update_node(|node, _| node.end_pending_update(id));
+            result?;
         }
         let view = engine.query_node(|node| node.get_chain_view().clone());
         self.sync_records().await?;
         Ok(ChainBody { view: view.into(), not_applied })
+    }
+
+    /// Applies the pending `headers`, and then raises the finality from that of `step` to that of `finality`.
+    async fn complete_update(
+        &self,
+        first_sequence: u64,
+        headers: &[PostedHeader],
+        mut step: ChainView,
+        finality: ChainView,
+    ) -> Result<(), ApiError> {
+        let apply_header = |node: &mut RelayNode, now, index: usize| {
+            let sequence = first_sequence + index as u64;
+            self.apply_pending_headers(node, now, headers[index].height, sequence)
+        };
+        let result = self.run_header_batches(step.epoch, headers.len(), apply_header).await;
+        result.inspect_err(|_| self.pending_headers.discard_epoch(step.epoch))?;
+        while step.finalized_height != finality.finalized_height {
+            // The last step reports the error.
+            _ = self.sync_records().await;
+            let height = self.relay.engine.query_node(|node| find_finality_step(node, &finality));
+            step = ChainView {
+                finalized_height: height.or(finality.finalized_height),
+                ..finality.clone()
+            };
+            self.merge_view(&step, Vec::new(), false, None)?;
+        }
+        Ok(())
     }
 
     /// Applies `view` and `headers` wholly or not at all, also if the caller is cancelled.
@@ -132,22 +164,21 @@ impl Api {
         self.apply_update(view, headers, true).await
     }
 
+    /// Returns the result of [`Self::store_headers`].
     pub(super) async fn apply_headers(
         &self,
         epoch: u64,
         headers: &[PostedHeader],
-    ) -> Result<(), ApiError> {
+    ) -> Result<bool, ApiError> {
         // The headers of a view whose client has gone must not replace these.
         drop(self.view_lock.lock().await);
         self.relay.engine.query_node(|node| node.get_chain_view().check_epoch(epoch))?;
-        if self.add_headers(epoch, headers).await? {
-            self.sync_records().await?;
-        }
-        Ok(())
+        self.store_headers(epoch, headers).await
     }
 
-    /// Adds `headers` in batches. Returns true if one is a correction, which must be durable before the reply.
-    pub(super) async fn add_headers(
+    /// Adds `headers` in batches, which releases their witnesses, and returns true once they are durable.
+    /// Returns false while the disk fails or hangs, so that reads continue, unless one is a correction.
+    pub(super) async fn store_headers(
         &self,
         epoch: u64,
         headers: &[PostedHeader],
@@ -156,7 +187,12 @@ impl Api {
             self.apply_pending_headers(node, now, headers[index].height, u64::MAX)
                 | self.apply_header(node, now, headers[index])
         };
-        self.run_header_batches(epoch, headers.len(), apply_header).await
+        if self.run_header_batches(epoch, headers.len(), apply_header).await? {
+            return self.sync_records().await.map(|()| true);
+        }
+        let is_writable = self.relay.records.get_error().is_none() && !self.has_stalled_write();
+        Ok(is_writable
+            && matches!(timeout(STALL_DURATION_MIN, self.sync_records()).await, Ok(Ok(()))))
     }
 
     /// Returns true if `header` is a correction.
@@ -315,8 +351,8 @@ pub(super) async fn post_headers(
         _ => Ok(vec![parse_json(json)?]),
     });
     let headers = headers.await?;
-    api.apply_headers(epoch, &headers).await?;
-    Ok(Json(json!({ "header_count": headers.len() })))
+    let is_durable = api.apply_headers(epoch, &headers).await?;
+    Ok(Json(json!({ "header_count": headers.len(), "durable": is_durable })))
 }
 
 pub(super) async fn put_finalized(

@@ -45,7 +45,7 @@ impl ApiHandle {
         epoch: u64,
         headers: &[PostedHeader],
     ) -> Result<(), Error> {
-        Ok(self.0.apply_headers(epoch, headers).await?)
+        Ok(self.0.apply_headers(epoch, headers).await.map(drop)?)
     }
 
     pub(crate) async fn put_finalized(self, epoch: u64, height: u64) -> Result<(), Error> {

@@ -15,7 +15,7 @@ use crate::panics::spawn_task;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// More than two blocks.
-const STALL_DURATION_MIN: Duration = Duration::from_secs(5);
+pub(super) const STALL_DURATION_MIN: Duration = Duration::from_secs(5);
 
 const WARNING: &str = "a write to data_directory does not finish, and commitments or publishes \
                        wait for it: check the disk";

@@ -3,7 +3,7 @@
 //! They must not replace those of a later call, which must not wait for them either. So that call applies
 //! the pending headers at its own heights first.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use parking_lot::Mutex;
 use witness_protocol::PostedHeader;
@@ -19,14 +19,29 @@ struct State {
 }
 
 impl PendingHeaders {
-    /// Returns the sequence number of the first of `headers`. The others have the following ones.
-    pub(super) fn insert_headers(&self, epoch: u64, headers: &[PostedHeader]) -> u64 {
+    /// Returns the index of the last of `headers` whose block is pending, or precedes it in `headers`.
+    pub(super) fn find_last_repeat(&self, headers: &[PostedHeader]) -> Option<usize> {
+        let state = self.0.lock();
+        let mut blocks = HashSet::<_>::from_iter(
+            state.headers.values().map(|(_, it)| (it.height, it.block_hash)),
+        );
+        let repeats =
+            headers.iter().enumerate().filter(|(_, it)| !blocks.insert((it.height, it.block_hash)));
+        repeats.map(|(index, _)| index).max()
+    }
+
+    /// Returns the first of `header_count` unused sequence numbers. No two calls return the same.
+    pub(super) fn allocate_sequences(&self, header_count: usize) -> u64 {
         let state = &mut *self.0.lock();
         let first_sequence = state.next_sequence;
-        state.next_sequence += headers.len() as u64;
+        state.next_sequence += header_count.max(1) as u64;
+        first_sequence
+    }
+
+    pub(super) fn insert_headers(&self, epoch: u64, first_sequence: u64, headers: &[PostedHeader]) {
+        let state = &mut *self.0.lock();
         let rows = headers.iter().zip(first_sequence..);
         state.headers.extend(rows.map(|(it, sequence)| ((it.height, sequence), (epoch, *it))));
-        first_sequence
     }
 
     /// Removes the headers at `height` up to `last_sequence`, and returns those of `epoch` in their order.

@@ -65,8 +65,8 @@ pub(super) async fn post_sync(
         ApiError::new(Cause::TooManyReads, format!("{SYNC_CALLS_MAX} other ranges are being read"))
     })?;
     let epoch = query.epoch.unwrap_or(api.relay.engine.query_node(|it| it.get_chain_view().epoch));
-    if query.post_headers.unwrap_or(true) && api.add_headers(epoch, &headers).await? {
-        api.sync_records().await?;
+    if query.post_headers.unwrap_or(true) {
+        api.store_headers(epoch, &headers).await?;
     }
     let mut reader = RangeReader {
         api,

@@ -35,15 +35,34 @@ impl Driver {
         if std::mem::replace(&mut self.evicted_count, evicted_count) != evicted_count {
             self.relay.body_queue.limit_queued_bytes();
         }
-        for _ in 0..queued_count + further_count_max {
-            let Some(action) = self.relay.engine.call_engine(|engine, now| engine.poll_action(now))
-            else {
+        let mut remaining_count = queued_count + further_count_max;
+        while remaining_count > 0 {
+            let (Some(action), following_count) = self.poll_action() else {
                 self.has_pending_actions = false;
                 return;
             };
-            self.execute_action(action);
+            remaining_count -= 1;
+            if !matches!(action, Action::Persist(_) | Action::RolledBack { .. }) {
+                self.execute_action(action);
+                continue;
+            }
+            // The following actions end with a call of the core, whose records no crash may separate.
+            remaining_count = remaining_count.saturating_sub(following_count);
+            self.relay.clone().records.queue_atomically(|| {
+                self.execute_action(action);
+                for _ in 0..following_count {
+                    self.poll_action().0.into_iter().for_each(|it| self.execute_action(it));
+                }
+            });
         }
         self.has_pending_actions = true;
+    }
+
+    /// Returns the next action, and the number of those that are queued behind it.
+    fn poll_action(&self) -> (Option<Action<Blake3Chunks>>, usize) {
+        self.relay.engine.call_engine(|engine, now| {
+            (engine.poll_action(now), engine.get_node().count_queued_actions())
+        })
     }
 
     fn execute_action(&mut self, action: Action<Blake3Chunks>) {

@@ -6,9 +6,11 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
-use witness_commitment::Commitment;
+use witness_commitment::{Commitment, Hash};
 use witness_protocol::limits::DEFERRED_RECORD_DELAY_US;
-use witness_protocol::{CommitmentKey, Evidence, Record, StoreRecord, TombstoneBatch};
+use witness_protocol::{
+    CommitmentKey, Evidence, PendingUpdate, Record, StoreRecord, TombstoneBatch,
+};
 
 pub(super) const UNTRACKED_KEY: &str = "untracked_height";
 pub(super) const CATCH_UP_KEY: &str = "caught_up";
@@ -39,6 +41,8 @@ pub(super) struct Batch {
     commit_at: Option<Instant>,
     pub sync_requests: Vec<SyncRequest>,
     pub is_closed: bool,
+    /// See [`RecordQueue::queue_atomically`].
+    is_incomplete: bool,
 }
 
 impl RecordQueue {
@@ -68,13 +72,14 @@ impl RecordQueue {
     pub(crate) fn queue_record(&self, record: Record) {
         let delay_us = if record.is_deferred() { DEFERRED_RECORD_DELAY_US } else { 0 };
         let commit_at = Instant::now() + Duration::from_micros(delay_us);
-        let format_header_key =
-            |height: u64, block_hash| format!("header/{height:020}/{block_hash}");
         let keys = match &record {
             Record::Rosters(_) => vec![ROSTER_KEY.to_owned()],
             Record::Bans(_) => vec!["bans".to_owned()],
             Record::EarlierEpoch { commitment, .. } => vec![format_earlier_key(commitment)],
             Record::Published(commitment) => vec![format_key("published", commitment.into())],
+            Record::PendingUpdate(PendingUpdate { id, .. }) | Record::RemovePendingUpdate(id) => {
+                vec![format!("pending_update/{id:020}")]
+            }
             Record::Store(record) => match record {
                 StoreRecord::Commitment(announcement) => {
                     vec![format_key("commitment", (&announcement.commitment).into())]
@@ -126,12 +131,13 @@ impl RecordQueue {
         };
         let is_removal = matches!(
             record,
-            Record::Store(
-                StoreRecord::Prune(_)
-                    | StoreRecord::RemoveHeader(_)
-                    | StoreRecord::RemoveEvidence(_)
-                    | StoreRecord::RemoveTombstones(_)
-            )
+            Record::RemovePendingUpdate(_)
+                | Record::Store(
+                    StoreRecord::Prune(_)
+                        | StoreRecord::RemoveHeader(_)
+                        | StoreRecord::RemoveEvidence(_)
+                        | StoreRecord::RemoveTombstones(_)
+                )
         );
         // One commit has both rows, so that no crash combines the view with an earlier finality.
         let replaced_row = matches!(record, Record::Store(StoreRecord::View(_)))
@@ -144,6 +150,13 @@ impl RecordQueue {
             state.commit_at = Some(commit_at);
             self.changed.notify_one();
         }
+    }
+
+    /// Puts all records that `queue_records` queues into one commit. Only the driver calls it.
+    pub(crate) fn queue_atomically(&self, queue_records: impl FnOnce()) {
+        self.state.lock().is_incomplete = true;
+        queue_records();
+        self.update_state(|state| state.is_incomplete = false);
     }
 
     /// Answers `request` when every record queued so far is on disk, or has failed to get there.
@@ -180,12 +193,17 @@ impl RecordQueue {
                 None => self.changed.wait(&mut state),
             }
         }
+        self.changed.wait_while(&mut state, |state| state.is_incomplete && !state.is_closed);
         std::mem::take(&mut state)
     }
 }
 
 fn format_key(kind: &str, CommitmentKey { height, block_hash, producer }: CommitmentKey) -> String {
     format!("{kind}/{height:020}/{block_hash}/{producer}")
+}
+
+pub(super) fn format_header_key(height: u64, block_hash: Hash) -> String {
+    format!("header/{height:020}/{block_hash}")
 }
 
 pub(super) fn format_earlier_key(commitment: &Commitment) -> String {
@@ -228,6 +246,22 @@ mod tests {
             .for_each(|id| queue.queue_record(Record::Store(StoreRecord::RemoveEvidence(id))));
         let expected = Records::from([(format!("evidence/{:020}", 1), None)]);
         assert_eq!(queue.take_batch(false).records, expected);
+    }
+
+    #[test]
+    fn no_batch_has_a_part_of_the_records_that_are_queued_atomically() {
+        let queue = RecordQueue::default();
+        let batch = std::thread::scope(|scope| {
+            let batch = scope.spawn(|| queue.take_batch(false));
+            queue.queue_atomically(|| {
+                for id in 0..20 {
+                    queue.queue_record(Record::Store(StoreRecord::RemoveEvidence(id)));
+                    std::thread::sleep(Duration::from_millis(1));
+                }
+            });
+            batch.join().unwrap()
+        });
+        assert_eq!(batch.records.len(), 20);
     }
 
     #[test]

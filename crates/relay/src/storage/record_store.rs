@@ -15,7 +15,7 @@ use super::database::{
     Changes, Database, DatabaseError, Rows, check_lock_file, inspect_restorable_file,
 };
 use super::migration::{migrate_rows, migrate_untracked_height};
-use super::record_queue::{CATCH_UP_KEY, RecordQueue, Records, merge_records};
+use super::record_queue::{CATCH_UP_KEY, RecordQueue, Records, format_header_key, merge_records};
 use crate::data_directory::write_chain_marker;
 use crate::files::{check_writable_directory, get_parent_directory, is_out_of_space};
 use crate::metrics::Metrics;
@@ -198,6 +198,10 @@ pub fn decode_rows(rows: &mut Rows, format_version: u64) -> Result<StoredState, 
     let mut stored = StoredState::default();
     for (key, value) in rows.iter() {
         stored.apply_record(decode_row(key, value)?);
+    }
+    for header in stored.restore_pending_headers() {
+        let record = Record::Store(StoreRecord::Header(header));
+        rows.insert(format_header_key(header.height, header.block_hash), encode_record(&record));
     }
     if format_version < 3 {
         migrate_untracked_height(rows, &mut stored)?;

@@ -283,9 +283,7 @@ async fn no_header_of_a_view_precedes_its_turns() {
     assert_eq!(client.get_chain().await.unwrap().view, view);
 }
 
-/// An expected failure: a post does not wait for the disk.
 #[tokio::test]
-#[should_panic(expected = "the crash has lost a confirmed header")]
 async fn confirmed_header_survives_an_immediate_crash() {
     let mut network = Network::start_line(1).await;
     let node = &mut network[0];
@@ -301,9 +299,7 @@ async fn confirmed_header_survives_an_immediate_crash() {
     }
 }
 
-/// An expected failure: each step of a long rise of finality has its own commit.
 #[tokio::test]
-#[should_panic(expected = "the crash has left a part of the view")]
 async fn view_applies_wholly_or_not_at_all_across_a_crash() {
     const HEIGHT: u64 = 10_000;
     let get_finalized_height =
@@ -327,5 +323,49 @@ async fn view_applies_wholly_or_not_at_all_across_a_crash() {
         node.client.put_chain(&build_view(0, Some(HEIGHT))).await.unwrap();
         assert_eq!(get_finalized_height(node).await, Some(HEIGHT));
         assert!(height.is_none_or(|it| it == HEIGHT), "the crash has left a part of the view");
+    }
+}
+
+#[tokio::test]
+async fn post_of_a_header_reports_whether_it_is_durable() {
+    let network = Network::start_line(1).await;
+    for (height, is_disk_full) in [(1, false), (2, true), (3, true)] {
+        network[0].set_disk_full(is_disk_full);
+        let header = serde_json::to_vec(&Block::generate(height, 10).get_header()).unwrap();
+        let response = network[0].send_request("POST /v1/headers", &header).await;
+        assert_eq!(
+            (response.status, response.json["durable"].as_bool()),
+            (200, Some(!is_disk_full))
+        );
+    }
+}
+
+#[tokio::test]
+async fn start_completes_the_headers_of_an_interrupted_view_and_keeps_a_later_correction() {
+    const HEIGHT: u64 = 60_000;
+    let mut network = Network::start_line(1).await;
+    let blocks = [1, 2, 3].map(|height| Block::generate(height, 10));
+    let (node, mut headers) = (&mut network[0], build_headers(&blocks[0], HEIGHT));
+    headers.drain(1..3);
+    for block in &blocks {
+        node.publish_witness(block).await.unwrap();
+    }
+    headers.extend(blocks[1..].iter().map(|block| PostedHeader::from(block.get_header())));
+    let client = node.client.clone();
+    let request =
+        tokio::spawn(
+            async move { client.put_chain_with_headers(build_view(0, None), headers).await },
+        );
+    let has_header = async || node.get_state(&blocks[0]).await == Some(WitnessState::Available);
+    wait_until("the first header has applied", has_header).await;
+    post_root(node, &blocks[1].with_other_witness()).await;
+    node.kill().await;
+    drop(request.await);
+    // The second start finds what the first one has written.
+    for _ in 0..2 {
+        node.start_ready().await;
+        assert_eq!(node.get_state(&blocks[2]).await, Some(WitnessState::Available));
+        assert_read_conflicts(node, &blocks[1]).await;
+        node.kill().await;
     }
 }
