@@ -174,13 +174,19 @@ impl CatchUpFields {
 
 /// `is_ready`, the hop limit and the five lists of ranges.
 #[derive(Arbitrary, Debug)]
-struct ReportFields(bool, u8, [Vec<(Height, Height)>; 5]);
+struct ReportFields(bool, u8, [Vec<(Height, Height)>; 6]);
 
 impl ReportFields {
     fn build_report(self) -> CatchUpReport {
         let build_range = |(first, last): (Height, Height)| first.get_value()..=last.get_value();
-        let [ready_heights, majority_heights, unlisted_heights, lost_heights, forced_heights] =
-            self.2.map(|ranges| ranges.into_iter().map(build_range).collect());
+        let [
+            ready_heights,
+            majority_heights,
+            unlisted_heights,
+            lost_heights,
+            forced_heights,
+            missed_heights,
+        ] = self.2.map(|ranges| ranges.into_iter().map(build_range).collect());
         CatchUpReport {
             is_ready: self.0,
             ready_heights,
@@ -190,6 +196,7 @@ impl ReportFields {
             private_wait_hop_limit: self.1,
             peers_digest: None,
             forced_heights,
+            missed_heights,
         }
     }
 }

@@ -273,6 +273,10 @@ impl Chain {
         self.get_header_entry(key)?.witness_root
     }
 
+    pub fn is_header_restored(&self, key: &CommitmentKey) -> bool {
+        self.get_header_entry(key).is_some_and(|entry| entry.is_restored)
+    }
+
     pub fn is_root_restored(&self, key: &CommitmentKey) -> bool {
         self.get_header_entry(key).is_some_and(|entry| entry.is_root_restored)
     }

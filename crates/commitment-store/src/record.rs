@@ -116,6 +116,8 @@ pub enum StoreRecord {
     UnrecoveredHeights(Vec<RangeInclusive<u64>>),
     /// The final heights for which an archive has its peers' commitments.
     SurveyedHeights(Vec<RangeInclusive<u64>>),
+    /// Covers the final heights at which the node may never have heard of the chain's block.
+    MissedHeights(Vec<RangeInclusive<u64>>),
     /// A turn that has left an archive's view. At each height, the highest `epoch` and version apply.
     FinalTurn {
         epoch: u64,
@@ -160,6 +162,7 @@ pub struct Restored {
     pub recovery_progress: Option<RecoveryProgress>,
     pub unrecovered_heights: Vec<RangeInclusive<u64>>,
     pub surveyed_heights: Vec<RangeInclusive<u64>>,
+    pub missed_heights: Vec<RangeInclusive<u64>>,
     /// Each with its epoch.
     pub final_turns: Vec<(u64, VersionedTurn)>,
 }
@@ -216,6 +219,7 @@ impl Restored {
             StoreRecord::UnscheduledHeights(heights) => self.unscheduled_heights = heights,
             StoreRecord::UnrecoveredHeights(heights) => self.unrecovered_heights = heights,
             StoreRecord::SurveyedHeights(heights) => self.surveyed_heights = heights,
+            StoreRecord::MissedHeights(heights) => self.missed_heights = heights,
             StoreRecord::FinalTurn { epoch, turn } => self.final_turns.push((epoch, turn)),
             StoreRecord::CaughtUp | StoreRecord::CaughtUpFromEmpty => {
                 (self.has_caught_up, self.has_lost_data, self.recovery_progress) =

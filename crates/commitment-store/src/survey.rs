@@ -3,8 +3,8 @@
 //! Catch-up and repair end at finality. A header has no parent hash, so nothing that a node holds at a
 //! final height shows that it has the chain's block. An archive therefore asks each peer for every final
 //! height, once per connection. A height is *surveyed* once a majority of the known peers has answered while
-//! caught up there, or all of them have answered. The chain's block was announced before it became final,
-//! so one of them has listed it.
+//! caught up there, and has not missed it, or all of them have answered. The chain's block was announced
+//! before it became final, so one of them has listed it.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -118,9 +118,11 @@ impl Survey {
         let answered = requested.difference(&rest);
         peer.next_block = next_block.filter(|it| requested.contains(it.height)).or(peer.next_block);
         peer.next_block.take_if(|block| answered.contains(block.height));
-        let [ready, lost] = [&report.ready_heights, &report.lost_heights]
-            .map(|ranges| ranges.iter().take(crate::limits::SEGMENT_TURNS_MAX).cloned().collect());
-        let voted = answered.intersection(&ready).difference(&lost);
+        let [ready, lost, missed] =
+            [&report.ready_heights, &report.lost_heights, &report.missed_heights].map(|ranges| {
+                ranges.iter().take(crate::limits::SEGMENT_TURNS_MAX).cloned().collect()
+            });
+        let voted = answered.intersection(&ready).difference(&lost).difference(&missed);
         peer.voted_heights = peer.voted_heights.union(&voted);
         // A peer that reports ever more ranges loses its votes.
         if peer.voted_heights.count_ranges() > crate::limits::SEGMENT_TURNS_MAX {

@@ -146,26 +146,48 @@ pub struct CatchUpReport {
     /// Where it accepts commitments only on an operator's command, or has lost its final choices.
     /// That permits no signature. Within `ready_heights` and `majority_heights`, it marks the final heights.
     pub forced_heights: Vec<RangeInclusive<u64>>,
+    /// A trailing field. Where blocks may have been announced while it was down or cut off.
+    pub missed_heights: Vec<RangeInclusive<u64>>,
 }
 
 impl CatchUpReport {
     pub fn count_ranges(&self) -> usize {
         let Self { ready_heights, majority_heights, unlisted_heights, lost_heights, .. } = self;
         let lists = [ready_heights, majority_heights, unlisted_heights, lost_heights];
-        lists.map(Vec::len).iter().sum::<usize>() + self.forced_heights.len()
+        lists.map(Vec::len).iter().sum::<usize>()
+            + self.forced_heights.len()
+            + self.missed_heights.len()
     }
 }
 
-impl_field!(CatchUpReport {
-    is_ready,
-    ready_heights,
-    majority_heights,
-    unlisted_heights,
-    lost_heights,
-    private_wait_hop_limit,
-    peers_digest,
-    forced_heights
-});
+impl Field for CatchUpReport {
+    fn encode_field(&self, output: &mut impl Output) {
+        self.is_ready.encode_field(output);
+        self.ready_heights.encode_field(output);
+        self.majority_heights.encode_field(output);
+        self.unlisted_heights.encode_field(output);
+        self.lost_heights.encode_field(output);
+        self.private_wait_hop_limit.encode_field(output);
+        self.peers_digest.encode_field(output);
+        self.forced_heights.encode_field(output);
+        let missed_heights = Some(self.missed_heights.clone()).filter(|it| !it.is_empty());
+        missed_heights.encode_field(output);
+    }
+
+    fn decode_field(input: &mut Bytes) -> Result<Self, DecodeError> {
+        Ok(Self {
+            is_ready: Field::decode_field(input)?,
+            ready_heights: Field::decode_field(input)?,
+            majority_heights: Field::decode_field(input)?,
+            unlisted_heights: Field::decode_field(input)?,
+            lost_heights: Field::decode_field(input)?,
+            private_wait_hop_limit: Field::decode_field(input)?,
+            peers_digest: Field::decode_field(input)?,
+            forced_heights: Field::decode_field(input)?,
+            missed_heights: decode_trailing_field(input)?.unwrap_or_default(),
+        })
+    }
+}
 
 /// The first and the last height. The range is empty if the first is higher.
 impl Field for RangeInclusive<u64> {

@@ -66,7 +66,9 @@ fn generate_progress() -> impl Strategy<Value = Progress> {
 fn count_optional_bytes(message: &RawMessage) -> usize {
     match message {
         Message::SyncRequest(request) => request.catch_up.is_none().into(),
-        Message::SyncReply(reply) => reply.catch_up.is_none().into(),
+        Message::SyncReply(reply) => {
+            reply.catch_up.as_ref().is_none_or(|it| it.missed_heights.is_empty()).into()
+        }
         _ => 0,
     }
 }
@@ -92,9 +94,16 @@ fn generate_commitment_message() -> impl Strategy<Value = RawMessage> {
             catch_up,
         });
     let ranges = vec(any::<(u64, u64)>().prop_map(|(first, last)| first..=last), 0..3);
-    let report = (prop::array::uniform5(ranges), any::<(u8, Option<[u8; 32]>)>()).prop_map(
+    let report = (prop::array::uniform6(ranges), any::<(u8, Option<[u8; 32]>)>()).prop_map(
         |(
-            [ready_heights, majority_heights, unlisted_heights, lost_heights, forced_heights],
+            [
+                ready_heights,
+                majority_heights,
+                unlisted_heights,
+                lost_heights,
+                forced_heights,
+                missed_heights,
+            ],
             (hop_limit, digest),
         )| CatchUpReport {
             ready_heights,
@@ -102,6 +111,7 @@ fn generate_commitment_message() -> impl Strategy<Value = RawMessage> {
             unlisted_heights,
             lost_heights,
             forced_heights,
+            missed_heights,
             is_ready: hop_limit > 100,
             private_wait_hop_limit: hop_limit,
             peers_digest: digest.map(Hash),

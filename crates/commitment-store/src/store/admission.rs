@@ -233,6 +233,7 @@ impl CommitmentStore {
             None => {
                 if channel == Channel::Flood {
                     self.client.record_announcement(key);
+                    self.missed_heights.record_announcement(key.height);
                     self.chain.record_announcement(now, key);
                 }
                 let should_forward = (channel == Channel::Flood

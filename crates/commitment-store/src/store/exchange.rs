@@ -75,6 +75,9 @@ impl CommitmentStore {
         self.server.remove_peer(peer);
         self.lookups.remove_peer(peer);
         self.survey.remove_peer(peer);
+        if self.client.list_peers().next().is_none() {
+            self.missed_heights.record_isolation();
+        }
     }
 
     /// The reply may be delayed, which limits the peer's rate. It is never an offense.
@@ -162,9 +165,12 @@ impl CommitmentStore {
     }
 
     pub(super) fn send_replies(&mut self, now: Timestamp) {
-        while let Some((peer, page)) =
+        while let Some((peer, mut page)) =
             self.server.pop_reply(now, &mut borrow_sync_state!(self), &mut self.unscheduled)
         {
+            if let Some(report) = &mut page.reply.catch_up {
+                report.missed_heights = self.list_missed_ranges(&report.ready_heights);
+            }
             self.outputs
                 .push_back(Output::Send(peer, StoreMessage::SyncReply(Box::new(page.reply))));
             page.invalid_keys.into_iter().for_each(|key| self.verify_choice(now, key));

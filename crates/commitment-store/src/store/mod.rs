@@ -7,6 +7,7 @@ mod header_roots;
 mod headers;
 mod history;
 mod lookup;
+mod missed_heights;
 mod query;
 mod retention;
 mod survey;
@@ -70,6 +71,7 @@ pub struct CommitmentStore {
     queries: Queries,
     lookups: Lookups,
     survey: Survey,
+    missed_heights: missed_heights::MissedHeights,
     tombstones: Tombstones,
     evidence: EvidenceLog,
     outputs: VecDeque<Output>,
@@ -156,6 +158,7 @@ impl CommitmentStore {
             queries,
             lookups: Lookups::default(),
             survey: Survey::new(HeightSet::from_iter(restored.surveyed_heights)),
+            missed_heights: missed_heights::MissedHeights::new(restored.missed_heights),
             tombstones,
             evidence: EvidenceLog::new(
                 chain_id.clone(),

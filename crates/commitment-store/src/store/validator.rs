@@ -206,6 +206,7 @@ impl CommitmentStore {
         if self.table.get_entry(&key).is_none() && !self.is_excluded(&announcement) {
             self.make_room(now);
             self.client.record_announcement(key);
+            self.missed_heights.record_announcement(key.height);
             self.chain.record_announcement(now, key);
             self.add_choice(announcement, None, true, true);
         }

@@ -162,6 +162,7 @@ impl CommitmentStore {
         self.apply_schedule_change(now, previous_producers);
         if let Some(heights) = Heights::between(previous.finalized_height, view.finalized_height) {
             self.finalize_heights(now, heights);
+            self.record_missed_heights(heights);
         }
         if let Some(heights) = Heights::between(view.finalized_height, previous.finalized_height) {
             self.reopen_heights(now, heights);

@@ -96,6 +96,7 @@ pub(super) fn add_report(
             .then(|| compute_peers_digest(catch_up, requester))
             .flatten(),
         forced_heights: forced.intersection(&valid).to_ranges(),
+        missed_heights: Vec::new(),
     };
     limit_report(&mut report, count_max);
     page.reply.catch_up = Some(report);

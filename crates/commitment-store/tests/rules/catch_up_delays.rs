@@ -191,6 +191,7 @@ pub fn generate_reply(random: &mut ChaCha8Rng) -> SyncReply {
         private_wait_hop_limit: random.random(),
         peers_digest: None,
         forced_heights: Vec::new(),
+        missed_heights: Vec::new(),
     };
     SyncReply {
         last_stage_height,

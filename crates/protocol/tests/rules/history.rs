@@ -400,10 +400,8 @@ fn stored_side_of_an_equivocation_is_missing_until_a_root_decides() {
     }
 }
 
-/// An expected failure: a peer votes for the heights that became final while it was down.
-#[test]
-#[should_panic(expected = "the archive reports 0 without the final block")]
-fn archive_reports_no_zero_if_most_peers_have_missed_the_same_reorg() {
+/// Returns four nodes that hold a sibling of the returned block. Node 2 is an archive.
+fn start_before_reorg() -> (Network, Block) {
     let mut network = Network::configure_managed(4);
     let mut roster = Roster::clone(&Network::build_roster(2, 0..4));
     roster.nodes[2].is_archive = true;
@@ -413,19 +411,60 @@ fn archive_reports_no_zero_if_most_peers_have_missed_the_same_reorg() {
     let (mut network, block) = (network.start(), Block::new(PRODUCER, 1, KIB));
     network.publish_block(&block.build_sibling(1));
     network.advance_time(5000);
-    (1..4).for_each(|node| network.crash_node(node));
-    network.publish_block(&block);
-    network.advance_time(1500);
-    finalize_height(&mut network, PRODUCER, 1);
-    (1..4).for_each(|node| network.hosts[node].stored.store.finalized_height = Some(1));
-    [1, 3].into_iter().for_each(|node| network.start_node(node));
-    network.advance_time(10_000);
+    (network, block)
+}
+
+#[test]
+fn archive_reports_no_zero_if_most_peers_have_missed_the_same_reorg() {
+    // The peers get the finality before or after their catch-up or never, with or without the block's holder.
+    for (is_holder_up, finality_delay_ms) in
+        [(true, Some(0)), (false, Some(0)), (false, Some(10_000)), (false, None)]
+    {
+        let (mut network, block) = start_before_reorg();
+        (1..4).for_each(|node| network.crash_node(node));
+        network.publish_block(&block);
+        network.advance_time(1500);
+        finalize_height(&mut network, PRODUCER, 1);
+        if !is_holder_up {
+            network.crash_node(PRODUCER);
+        }
+        [1, 3].into_iter().for_each(|node| network.start_node(node));
+        if let Some(delay_ms) = finality_delay_ms {
+            network.advance_time(delay_ms);
+            [1, 3].into_iter().for_each(|node| finalize_height(&mut network, node, 1));
+        }
+        network.advance_time(10_000);
+        if is_holder_up {
+            network.crash_node(PRODUCER);
+        }
+        network.restart_node(1);
+        network.hosts[2].stored.store.finalized_height = Some(1);
+        network.start_node(2);
+        network.advance_time(30_000);
+        let has_block = |network: &Network| {
+            network.hosts[2].stored_bodies.contains_key(&block.get_commitment_id())
+        };
+        assert!(
+            has_block(&network) || get_archive_missing_count(&network) != Some(0),
+            "the archive reports 0 without the final block"
+        );
+        network.start_node(PRODUCER);
+        network.advance_time(30_000);
+        assert_eq!((has_block(&network), get_archive_missing_count(&network)), (true, Some(0)));
+    }
+}
+
+#[test]
+fn restarted_peers_vote_for_a_height_whose_posted_header_has_a_commitment() {
+    let (mut network, block) = start_before_reorg();
     network.crash_node(PRODUCER);
-    network.start_node(2);
-    network.advance_time(30_000);
-    assert!(
-        network.hosts[2].stored_bodies.contains_key(&block.get_commitment_id())
-            || get_archive_missing_count(&network) != Some(0),
-        "the archive reports 0 without the final block"
-    );
+    (1..4).for_each(|node| network.restart_node(node));
+    network.advance_time(10_000);
+    for node in 1..4 {
+        let header = block.build_sibling(1).get_header();
+        network.call_node(node, |core, now| core.add_header(now, header));
+        finalize_height(&mut network, node, 1);
+    }
+    network.advance_time(10_000);
+    assert_eq!(get_archive_missing_count(&network), Some(0));
 }

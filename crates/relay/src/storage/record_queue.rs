@@ -122,6 +122,7 @@ impl RecordQueue {
                     vec![CATCH_UP_KEY.to_owned()]
                 }
                 StoreRecord::SurveyedHeights(_) => vec!["surveyed_heights".to_owned()],
+                StoreRecord::MissedHeights(_) => vec!["missed_heights".to_owned()],
                 StoreRecord::FinalTurn { epoch, turn } => {
                     vec![format!("final_turn/{:020}/{epoch}/{}", turn.first_height, turn.version)]
                 }
