@@ -26,7 +26,21 @@ The first version had only the first limit, which let a former producer add them
 **A final height without a block counts as missing.** The alternative was to trust peers that all report none. That is wrong after an outage longer than their tombstones, and a real chain has no such height.
 Heights below the oldest known block do not count: a network may have adopted the relay in the middle of its chain.
 
-**What a 0 still assumes.** One of a majority of the known peers has seen the chain's block. If all of them have missed the same reorg as the archive, it shows 0 until a peer with the block connects, and then fetches it.
+## Votes for missed heights
+
+The first survey counted every ready peer, also one that had missed the same reorg as the archive ([bug 316](bugs/bug-316-peers-vote-for-missed-heights.md)).
+
+| Option | Result |
+|---|---|
+| Wait for every known peer | Not built. The count would be unknown whenever one is down |
+| Store the heights that a node has seen | Not built. After the upgrade no peer would vote for an old height |
+| No vote where catch-up had not confirmed the height before its finality | Not built. Nodes that restart together confirm each other without the block |
+| Report the heights as lost or not ready | Not built. Those fields also decide who may sign |
+| **Store the heights below the first announcement since the node connected** | Chosen. A header that the validator has posted since the start clears its height if it has a commitment, and marks it if not |
+
+The first version reported only final heights. But an archive usually asks before its peers have the finality, so the open ones below the first announcement are reported too.
+
+**What a 0 still assumes.** A voter that has no header for the height has not been cut off from the block's holders while it kept another connection, and no validator posts only the abandoned block's header after its relay's restart.
 
 ## Turns
 

@@ -4,11 +4,10 @@
 
 **Symptom.** An archive showed 0 missing witnesses without a final block. Most of its peers had been down during the same reorg, and the block's holders were down.
 
-**Cause.** Catch-up ends at finality, but a peer with an intact store reports as caught up also the heights that became final during its outage.
+**Cause.** Catch-up ends at finality, but a peer with an intact store reported as caught up also the heights that became final during its outage.
 
-**Fix.** None: this bug is open. A peer would have to store which heights it had open while it was connected, and vote only for those. That needs a new record, and cannot cover peers of 0.5.0.
-Requiring an answer from every known peer would leave the count unknown whenever one is down. Neither was built.
+**Fix.** A node stores the heights that it may have missed, and reports them in a trailing field. The survey counts no vote there: [the decision](../archive-survey.md#votes-for-missed-heights).
 
-**Cost.** The archive fetches the block once a peer that knows it connects.
+**Cost.** Where most peers have missed a height, the count is unknown until all have answered. One record, which 0.5.0 refuses, and at least one byte in each report. A peer of 0.5.0 still votes.
 
-**Test.** `archive_reports_no_zero_if_most_peers_have_missed_the_same_reorg` in `crates/protocol/tests/rules/history.rs`, an expected failure.
+**Test.** `archive_reports_no_zero_if_most_peers_have_missed_the_same_reorg` and `restarted_peers_vote_for_a_height_whose_posted_header_has_a_commitment` in `crates/protocol/tests/rules/history.rs`.

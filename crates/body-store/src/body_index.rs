@@ -109,6 +109,8 @@ pub(crate) struct Index {
     reservations: Vec<(CommitmentId, u64)>,
     /// The own bodies of earlier epochs, stored or not, and whether each has been final.
     earlier_ids: BTreeMap<CommitmentId, bool>,
+    /// The own bodies that this process has admitted beyond the cap while the role was unknown.
+    pub excess_ids: BTreeSet<CommitmentId>,
     finalized_height: Option<u64>,
     rollback_count: u64,
     next_sequence: u64,
@@ -182,6 +184,10 @@ impl Index {
     pub fn find_next_id(&self, id: Option<CommitmentId>) -> Option<CommitmentId> {
         let start = id.map_or(Bound::Unbounded, Bound::Excluded);
         self.entries.range((start, Bound::Unbounded)).next().map(|(id, _)| *id)
+    }
+
+    pub fn find_last_id(&self) -> Option<CommitmentId> {
+        self.entries.keys().next_back().copied()
     }
 
     pub fn get_suspects(&self) -> &BTreeSet<CommitmentId> {

@@ -15,6 +15,7 @@ use crate::deletion::Permit;
 use crate::eviction::CacheError;
 use crate::file_check::FileScan;
 use crate::repair_queue::RepairQueue;
+use crate::scrub::Scrub;
 use crate::{
     BodyCache, BodyHost, BodySource, DeletionReason, READ_RETRY_DELAY, Role, is_transient_error,
 };
@@ -330,7 +331,7 @@ impl BodyQueue {
 
     pub fn run_writer(&self) {
         let mut check_at = Instant::now() + FILE_CHECK_INTERVAL;
-        let mut scan = FileScan::default();
+        let (mut scan, mut scrub) = (FileScan::default(), Scrub::default());
         loop {
             let (mut jobs, now) = (self.jobs.lock(), Instant::now());
             let write_at = jobs.writes.front().map(|write| write.due_at);
@@ -375,9 +376,12 @@ impl BodyQueue {
             } else if scan.due_at <= now {
                 drop(jobs);
                 self.advance_scan(&mut scan);
+            } else if scrub.due_at <= now {
+                drop(jobs);
+                self.advance_scrub(&mut scrub);
             } else {
                 let due_times = write_at.into_iter().chain(jobs.repairs.get_due_time());
-                let due_times = due_times.chain([scan.due_at]);
+                let due_times = due_times.chain([scan.due_at, scrub.due_at]);
                 self.writer_has_work.wait_until(&mut jobs, due_times.fold(check_at, Instant::min));
             }
         }

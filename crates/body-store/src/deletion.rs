@@ -32,6 +32,9 @@ pub enum DeletionReason {
     DiskFull,
     /// The bodies exceed `disk_cache_mib`, or the limit on their number.
     OverCap,
+    /// It was admitted beyond `disk_cache_mib` only because it was pinned, and the bodies still exceed that.
+    /// Any other would have been refused, and an archive fetches it again like those.
+    Unpinned,
     /// Its height is beyond `retention_blocks`.
     Expired,
     /// Its accepted commitment was pruned, or a pin has replaced it.
@@ -55,8 +58,8 @@ pub(crate) fn permit_deletion(
     let is_permitted = match reason {
         Replaced => true,
         Duplicate | Conflicting => role != Role::Archive,
-        // A relay that cannot write its store may never learn its role.
-        DiskFull => role != Role::Archive && !is_pinned,
+        // A relay that cannot write its store, or stays unready, may never learn its role.
+        DiskFull | Unpinned => role != Role::Archive && !is_pinned,
         OverCap | Expired | CommitmentRemoved | Damaged => role == Role::Cache && !is_pinned,
     };
     is_permitted.then_some(Permit(entry))

@@ -81,9 +81,25 @@ impl BodyCache {
                 .for_each(&mut handle_eviction);
         }
         let cap_bytes = self.get_eviction_threshold();
-        self.evict_while(None, DeletionReason::OverCap, handle_eviction, |index, _| {
+        self.evict_while(None, DeletionReason::OverCap, &mut handle_eviction, |index, _| {
             index.get_total_bytes() > cap_bytes
         });
+        self.remove_unpinned_excess(handle_eviction);
+    }
+
+    /// While the cap is exceeded, removes the [`Index::excess_ids`] that have become final, lowest first.
+    fn remove_unpinned_excess(&self, mut handle_eviction: impl FnMut(CommitmentId)) {
+        let cap_bytes = self.get_eviction_threshold();
+        let index = self.index.lock();
+        let is_final = |id: &CommitmentId| !index.is_pinned(*id) && !index.is_reserved(*id);
+        let ids = Vec::from_iter(index.excess_ids.iter().copied().filter(is_final));
+        drop(index);
+        for id in ids {
+            self.index.lock().excess_ids.remove(&id);
+            if self.get_used_bytes() > cap_bytes && self.delete_body(id, DeletionReason::Unpinned) {
+                handle_eviction(id);
+            }
+        }
     }
 
     pub(crate) fn get_capacity_bytes(&self) -> u64 {
@@ -124,8 +140,9 @@ impl BodyCache {
     pub(crate) fn evict_for_cap(
         &self,
         new_entry: &Entry,
-        handle_eviction: impl FnMut(CommitmentId),
+        mut handle_eviction: impl FnMut(CommitmentId),
     ) -> io::Result<()> {
+        self.remove_unpinned_excess(&mut handle_eviction);
         let (id, cap_bytes) = (new_entry.id, self.get_eviction_threshold());
         let exceeds_cap = |index: &Index| {
             let replaced_bytes = index.get_entry(id).map_or(0, |entry| entry.get_disk_len());
@@ -139,10 +156,15 @@ impl BodyCache {
                 || (index.count_evictable() >= self.body_count_limit
                     && evicted.len() < COUNT_EVICTIONS_MAX)
         });
-        let index = self.index.lock();
-        let exceeds_count =
-            index.count_evictable() >= self.body_count_limit && index.get_entry(id).is_none();
+        let mut index = self.index.lock();
+        let exceeds_count = index.count_evictable() >= self.body_count_limit;
         match index.get_role() {
+            // A replacement adds no byte.
+            _ if index.get_entry(id).is_some() => Ok(()),
+            Role::Unknown if new_entry.is_own => {
+                index.excess_ids.extend((!has_room.get()).then_some(id));
+                Ok(())
+            }
             _ if new_entry.is_own => Ok(()),
             Role::Unknown if !has_room.get() || exceeds_count => {
                 Err(io::Error::other(CacheError::UnknownRole))

@@ -42,7 +42,11 @@ impl BodyCache {
     }
 
     /// Durably rewrites the end of the file of `entry`.
-    fn restore_announcement(&self, entry: &Entry, announcement: &Announcement) -> io::Result<()> {
+    pub(crate) fn restore_announcement(
+        &self,
+        entry: &Entry,
+        announcement: &Announcement,
+    ) -> io::Result<()> {
         let file = fs::File::options().write(true).open(self.get_path(entry))?;
         append_announcement(&file, announcement)?;
         file.sync_data()

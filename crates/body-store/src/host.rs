@@ -12,6 +12,9 @@ pub trait BodyHost: Send + Sync {
     /// Returns true if one of this relay's keys signed `commitment`, and its height is not final.
     fn is_own_unfinalized(&self, commitment: &Commitment) -> bool;
 
+    /// Returns true while the witness of a live block is arriving.
+    fn has_live_download(&self) -> bool;
+
     fn find_announcement(&self, id: &CommitmentId) -> Option<VerifiedAnnouncement>;
 
     /// Returns the chunks of `id` if the whole body is in memory.

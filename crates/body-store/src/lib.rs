@@ -48,6 +48,7 @@ mod own_space;
 mod repair_queue;
 mod reserve;
 mod rollback;
+mod scrub;
 
 pub use archive::{get_store_reserve_path, is_archive_directory, release_store_reserve};
 pub use body_cache::{BodyCache, BodySource, CacheLimits};

@@ -5,15 +5,19 @@
 //! exceed the evictable ones, it also holds the difference. If it cannot, they fill over half of their
 //! space, whatever limits that.
 
+use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rustix::fs::{FallocateFlags, fallocate};
 use witness_commitment::{Commitment, CommitmentId};
 use witness_os::files::is_out_of_space;
 
 use crate::body_index::{Index, get_disk_len};
+use crate::disk_space::measure_space;
 use crate::reserve::{EXTENT_BYTES, Reserve};
 use crate::{BodyCache, BodyQueue, BodySource};
 
@@ -94,6 +98,22 @@ impl BodyCache {
         };
         self.write_with_eviction(id, missing_bytes, true, handle_eviction, grow_reserve)?;
         Ok(reservation)
+    }
+
+    /// Allocates the holes of the commitment store's file, and one extent beyond its end. The commit of a
+    /// commitment then needs no free block, unless the file system copies on write.
+    fn preallocate_store(&self) -> io::Result<()> {
+        let Some(path) = &self.store_path else { return Ok(()) };
+        let metadata = fs::metadata(path)?;
+        let len = metadata.len() + EXTENT_BYTES;
+        let missing_bytes = len.saturating_sub(metadata.blocks() * 512);
+        if missing_bytes > 0
+            && measure_space(path)
+                .is_none_or(|it| it.available_bytes >= missing_bytes + it.headroom_bytes)
+        {
+            fallocate(File::options().write(true).open(path)?, FallocateFlags::KEEP_SIZE, 0, len)?;
+        }
+        Ok(())
     }
 
     /// Calls `write` with the blocks of the reserve at `partial_path`, where no other program can take them.
@@ -185,6 +205,10 @@ impl BodyQueue {
     ) -> Result<SpaceReservation, String> {
         self.update_finality();
         let restore_result = self.restore_directory();
+        if source == BodySource::Publish {
+            // It is a precaution: the reservation finds out whether the disk has space.
+            _ = self.cache.preallocate_store();
+        }
         let reserve = || self.cache.reserve_space(commitment, |id| self.report_state(id));
         let is_full = |result: &io::Result<_>| result.as_ref().is_err_and(is_out_of_space);
         let mut result = restore_result.and(reserve());

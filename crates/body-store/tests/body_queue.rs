@@ -64,6 +64,7 @@ enum Report {
 struct CoreState {
     finalized_height: Option<u64>,
     role: Role,
+    has_live_download: bool,
     unreadable_ids: BTreeSet<CommitmentId>,
     announcements: BTreeMap<CommitmentId, VerifiedAnnouncement>,
     memory_cache: BTreeMap<CommitmentId, Vec<VerifiedChunk>>,
@@ -88,6 +89,10 @@ impl BodyHost for Host {
     fn is_own_unfinalized(&self, commitment: &Commitment) -> bool {
         commitment.producer == SecretKey::from_bytes(OWN_KEY).get_public_key()
             && Some(commitment.height) > self.get_finalized_height()
+    }
+
+    fn has_live_download(&self) -> bool {
+        self.core.lock().has_live_download
     }
 
     fn find_announcement(&self, id: &CommitmentId) -> Option<VerifiedAnnouncement> {
@@ -488,23 +493,38 @@ fn appends_the_announcement_to_a_file_of_an_earlier_release() {
     store.assert_serves(&body);
 }
 
-/// An expected failure: the scan compares only lengths.
 #[test]
-#[should_panic(expected = "the scan misses the changed byte")]
-fn reports_a_changed_byte_without_a_read() {
+fn archive_finds_a_changed_byte_without_a_read_while_no_live_witness_arrives() {
     let root = tempfile::tempdir().unwrap();
-    let bodies = [1, 2].map(|height| Body::build(height, OTHER_KEY));
+    let bodies = [1, 2, 3, 4].map(|height| Body::build(height, OTHER_KEY));
     let store = Store::open_as(root.path(), Role::Archive, CacheLimits::default());
+    store.core.lock().has_live_download = true;
     let paths = bodies.each_ref().map(|body| store.store_cached_body(body));
-    fs::File::options().write(true).open(&paths[0]).unwrap().write_all_at(&[255], 0).unwrap();
-    // The scan ascends, so the report of this file shows that it has passed the first.
-    fs::write(&paths[1], "").unwrap();
-    store.wait_for_report(Report::Unreadable(2));
-    let is_reported = store.core.lock().unreadable_ids.contains(&bodies[0].id);
-    let chunk = store.queue.cache.open_body(bodies[0].id).and_then(|body| body.read_chunk(0));
-    let commitment = &bodies[0].announcement.commitment;
-    assert!(!chunk.is_ok_and(|chunk| verify_chunk(commitment, chunk).is_ok()));
-    assert!(is_reported, "the scan misses the changed byte");
+    let contents = paths.each_ref().map(|path| fs::read(path).unwrap());
+    // The witness's last byte, a Merkle path, and the announcement.
+    for (path, offset) in
+        paths.iter().zip([WITNESS_LEN - 1, WITNESS_LEN + 1, contents[0].len() - 1])
+    {
+        let byte = !fs::read(path).unwrap()[offset];
+        fs::File::options()
+            .write(true)
+            .open(path)
+            .unwrap()
+            .write_all_at(&[byte], offset as u64)
+            .unwrap();
+    }
+    // The scan of the lengths is due together with the first verification.
+    fs::write(&paths[3], "").unwrap();
+    store.assert_reports([Report::Unreadable(4)]);
+    assert!(store.reports.recv_timeout(Duration::from_secs(1)).is_err());
+
+    store.core.lock().has_live_download = false;
+    store.wait_for_report(Report::Unreadable(1));
+    let has_file = |content: &Vec<u8>| {
+        let mut entries = store.directory.read_dir().unwrap();
+        entries.any(|entry| fs::read(entry.unwrap().path()).is_ok_and(|it| it == *content))
+    };
+    wait_until(|| contents[1..3].iter().all(has_file));
 }
 
 const LARGE_WITNESS_MIB: usize = 60;
@@ -628,14 +648,38 @@ fn unknown_role_refuses_a_body_beyond_the_cap_until_it_may_evict() {
 }
 
 #[test]
-fn unknown_role_keeps_a_replica_although_final_bodies_exceed_the_cap() {
+fn unknown_role_keeps_a_replica_beyond_the_cap_only_until_it_is_final() {
     let root = tempfile::tempdir().unwrap();
     let store = Store::open_as(root.path(), Role::Unknown, LIMITS);
-    for height in 1..=3 {
-        store.store_cached_body(&Body::build(height, OWN_KEY));
+    let paths = [1, 2, 3, 4].map(|height| {
+        let path = store.store_cached_body(&Body::build(height, OWN_KEY));
+        store.queue.request_file_check();
+        assert!(store.reports.recv_timeout(Duration::from_millis(100)).is_err());
         store.core.lock().finalized_height = Some(height);
-    }
-    assert!(store.store_cached_body(&Body::build(4, OWN_KEY)).exists());
+        store.queue.request_file_check();
+        if height > 2 {
+            store.assert_reports([Report::Lost(height)]);
+        }
+        path
+    });
+    assert_eq!(paths.map(|path| path.exists()), [true, true, false, false]);
+}
+
+#[test]
+fn archive_above_its_cap_repairs_a_body_from_its_duplicate() {
+    let (root, bodies) =
+        (tempfile::tempdir().unwrap(), [1, 2, 3].map(|it| Body::build(it, OTHER_KEY)));
+    let store = Store::open_as(root.path(), Role::Archive, CacheLimits::default());
+    let [path, ..] = bodies.each_ref().map(|body| store.store_cached_body(body));
+    drop(store);
+    let damaged_path = path.with_file_name(format!("{}-{WITNESS_LEN}-9.cached", bodies[0].id));
+    fs::copy(&path, &damaged_path).unwrap();
+    fs::File::options().write(true).open(&damaged_path).unwrap().write_all_at(&[255], 0).unwrap();
+    let store = Store::open_as(root.path(), Role::Archive, LIMITS);
+    store.core.lock().announcements.insert(bodies[0].id, bodies[0].announcement);
+    store.queue.suspend_body(bodies[0].id);
+    store.assert_reports([Report::Unreadable(1), Report::Stored(1)]);
+    store.assert_serves(&bodies[0]);
 }
 
 #[test]

@@ -37,6 +37,10 @@ impl BodyHost for RelayBodyHost {
         })
     }
 
+    fn has_live_download(&self) -> bool {
+        self.engine.query_node(|node| node.has_live_download())
+    }
+
     fn find_announcement(&self, id: &CommitmentId) -> Option<VerifiedAnnouncement> {
         self.engine.query_node(|node| node.find_announcement(id))
     }

@@ -173,21 +173,12 @@ async fn stores_a_witness_although_another_program_takes_all_space_that_is_relea
     publish_beside_a_full_disk(2).await;
 }
 
-/// An expected failure: no space is reserved for the commitment. It asserts the wrong status, because a
-/// test with `should_panic` cannot be skipped.
-#[tokio::test]
-async fn publish_succeeds_although_another_file_takes_all_space_during_its_signature() {
-    let Some((status, _, is_signed)) = publish_beside_a_full_disk(0).await else { return };
-    assert_eq!((status, is_signed), (507, Some(true)), "if the bug is fixed, expect status 200");
-}
-
 /// Fills the disk during the signature, and from `filler_count` threads until the publish has returned.
-/// Returns the result of [`try_publish`].
-async fn publish_beside_a_full_disk(filler_count: usize) -> Option<(u16, String, Option<bool>)> {
+async fn publish_beside_a_full_disk(filler_count: usize) {
     let mut network = Network::create(1);
     let mut signer = TestSigner::create(&mut network, 1);
     signer.restart().await;
-    let volume = start_under_quota(&mut network, true).await?;
+    let Some(volume) = start_under_quota(&mut network, true).await else { return };
     let node = &mut network[0];
     let block = Block::generate(1, 8 << 20);
     signer.send_signal(Signal::STOP);
@@ -215,13 +206,11 @@ async fn publish_beside_a_full_disk(filler_count: usize) -> Option<(u16, String,
     });
     drop(is_running);
     fillers.into_iter().for_each(|filler| filler.join().unwrap());
-    assert_eq!(count_bodies(node), 1);
-    // The commitment may have found no space, but the start restores it from the witness's file.
+    assert_eq!((response.0, count_bodies(node)), (200, 1));
     node.kill().await;
     fs::remove_file(volume.0.join("other")).unwrap();
     node.start_ready().await;
     node.assert_delivers(&block).await;
-    Some(response)
 }
 
 #[tokio::test]

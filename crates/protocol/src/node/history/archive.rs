@@ -57,6 +57,13 @@ impl<S: ChunkScheme> Node<S> {
         self.history.archive.is_some()
     }
 
+    /// Returns true while a witness that is or was live is arriving.
+    pub fn has_live_download(&self) -> bool {
+        let mut ids =
+            self.transfers.list_live_blocks().filter_map(|it| self.store.find_choice_id(it));
+        ids.any(|id| self.transfers.is_downloading(&id))
+    }
+
     /// Returns the lowest height at which an archive knows a block or has a file.
     fn find_first_archived_height(&self) -> Option<u64> {
         self.find_first_height(&self.history.archive.as_ref()?.known_heights)
