@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::extract::State;
+use http_body_util::BodyExt;
 use witness_body_store::BodySource;
 use witness_client::types::CommitmentBody;
 use witness_commitment::{Commitment, CommitmentId, Hash, PublicKey, VerifiedAnnouncement};
@@ -86,7 +87,7 @@ pub(super) async fn put_witness(
 
 /// Makes every check that needs no witness byte, and then reads the witness.
 async fn receive_upload(
-    api: &Api,
+    api: &Arc<Api>,
     block: BlockId,
     query: PublishQuery,
     body: Body,
@@ -114,6 +115,9 @@ async fn receive_upload(
         check_witness_len(witness_len, len_max)?;
     }
     find_signer(api, block, query)?;
+    let inspecting_api = api.clone();
+    let body =
+        Body::new(body.inspect_frame(move |_| inspecting_api.read_priority.reserve_thread()));
     receive_witness(body, len_max, &api.upload_budget.publishes).await
 }
 

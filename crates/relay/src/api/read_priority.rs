@@ -1,12 +1,14 @@
-//! Gives the first read of the newest block priority over the reads of older ones, and of readers.
+//! Gives a publish's upload and the first read of the newest block priority over the reads of older
+//! blocks, and of readers.
 //!
-//! All responses share one thread, so a validator that catches up would slow its own read of the live
-//! block by the number of its other reads. Those wait only while that read copies a backlog, not while
-//! it waits for the network or for its client.
+//! All calls share one thread, so a validator that catches up would slow its work on the live block by
+//! the number of its other reads. Those wait only while that work moves bytes, not while it waits for
+//! the network or for its client.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use witness_protocol::{BlockId, ReadResult};
 
 use super::{Access, Api};
@@ -14,12 +16,28 @@ use crate::engine_handle::RelayNode;
 
 /// A response has a backlog if the chunk this far ahead is in memory: 1 MiB.
 const BACKLOG_CHUNKS: u32 = 16;
-/// Each batch of such a response reserves the thread for this long.
+/// Each batch of such a response, and each piece of an upload, reserves the thread for this long.
 const RESERVATION: Duration = Duration::from_millis(4);
+/// A batch waits at most this long, so no read starves.
+const WAIT_MAX: Duration = Duration::from_millis(40);
 
 /// When the thread was last reserved.
 #[derive(Default)]
 pub(super) struct ReadPriority(Mutex<Option<Instant>>);
+
+impl ReadPriority {
+    pub(super) fn reserve_thread(&self) {
+        *self.0.lock() = Some(Instant::now());
+    }
+
+    async fn wait_for_thread(&self) {
+        let deadline = Instant::now() + WAIT_MAX;
+        let is_reserved = || self.0.lock().is_some_and(|time| time.elapsed() < RESERVATION);
+        while is_reserved() && Instant::now() < deadline {
+            tokio::time::sleep(RESERVATION).await;
+        }
+    }
+}
 
 /// Returns whether no header is higher than `block`.
 pub(super) fn is_newest_block(node: &RelayNode, block: BlockId) -> bool {
@@ -27,7 +45,7 @@ pub(super) fn is_newest_block(node: &RelayNode, block: BlockId) -> bool {
 }
 
 impl Api {
-    /// Call this before each batch of a response. Each sleep is bounded, so no read starves.
+    /// Call this before each batch of a response.
     pub(super) async fn apply_read_priority(
         &self,
         access: Access,
@@ -41,15 +59,37 @@ impl Api {
             let ahead = node.read_chunks(block, next_index + BACKLOG_CHUNKS, 1);
             (is_newest_block(node, block), matches!(ahead, ReadResult::Chunks(_)))
         });
-        let reserved_at = *self.read_priority.0.lock();
         if !is_newest || access == Access::ReadOnly {
-            if reserved_at.is_some_and(|at| at.elapsed() < RESERVATION) {
-                tokio::time::sleep(RESERVATION).await;
-            }
+            self.read_priority.wait_for_thread().await;
         } else if has_backlog
             && self.read_times.find_time(block).is_some_and(|time| time.completed_at.is_none())
         {
-            *self.read_priority.0.lock() = Some(Instant::now());
+            self.read_priority.reserve_thread();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn older_read_waits_until_an_upload_pauses_but_does_not_starve() {
+        for (upload_ms, expected_ms) in [(0, 0..1), (25, 25..34), (1000, 40..45)] {
+            let priority = ReadPriority::default();
+            let upload = async {
+                for _ in 0..upload_ms {
+                    priority.reserve_thread();
+                    tokio::time::sleep(Duration::from_millis(1)).await;
+                }
+            };
+            let started_at = Instant::now();
+            let read = async {
+                priority.wait_for_thread().await;
+                started_at.elapsed().as_millis()
+            };
+            let ((), waited_ms) = tokio::join!(biased; upload, read);
+            assert!(expected_ms.contains(&waited_ms), "{waited_ms} ms beside {upload_ms} ms");
         }
     }
 }
