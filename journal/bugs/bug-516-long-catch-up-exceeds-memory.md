@@ -1,11 +1,13 @@
-# Bug 516: a long catch-up exceeds 512 MiB (open)
+# Bug 516: a long catch-up exceeded 512 MiB
 
 **Found by** a language model that wrote none of the code, testing the limits on real processes.
 
-**Symptom.** A relay that catches up on 90,000 unfinalized blocks takes about 650 MiB, and keeps them after finality. 60,000 take 517 MiB.
+**Symptom.** A relay that caught up on 90,000 unfinalized blocks took about 650 MiB, and kept them after finality.
 
-**Cause.** The buffer pool has 320 MiB whatever the commitment store needs, and catch-up takes about 3 KiB for each block with a header. `release_free_pages` runs only at the start.
+**Cause.** The buffer pool had 320 MiB whatever the commitment store needed. Catch-up takes about 3 KiB for each block with a header, half of it free pages that only a start released.
 
-**Fix.** None yet. Untried: shrink the pool by the store's size, and release free pages after catch-up.
+**Fix.** [One budget](../memory-budget.md) for the heap and the witnesses. The same catch-up has a peak of 468 MiB.
 
-**Test.** The expected failure `catch_up_on_unfinalized_blocks_stays_within_the_memory_limit` in `crates/relay/tests/node/memory.rs` is scaled down: 8,192 further blocks may add 10 MiB. They add 19 to 59, with a bound of 96.
+**Cost.** The memory cache shrinks while the heap is large, at most to half.
+
+**Test.** `full_memory_cache_shrinks_while_the_heap_is_large` in `crates/relay/tests/node/memory.rs`. It grows the heap with JSON bodies, because a catch-up of that length takes over a minute.

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use witness_commitment::CHUNK_LEN;
 
-use crate::slabs::{SECTOR_BYTES, SLOT_BYTES, Slab, Slabs, SlotMemory};
+use crate::slabs::{SECTOR_BYTES, SLAB_BYTES, SLOT_BYTES, SLOTS_PER_SLAB, Slab, Slabs, SlotMemory};
 use crate::threads::ThreadGroup;
 
 const POOLED_LEN_MIN: usize = CHUNK_LEN / 2;
@@ -36,16 +36,39 @@ static POOL: Mutex<Slabs> = Mutex::new(Slabs::new());
 /// The sum of the slots of all [`PoolShare`]s.
 static SHARED_SLOT_COUNT: AtomicUsize = AtomicUsize::new(0);
 
+/// See [`limit_pool`].
+static SLOT_COUNT_MAX: AtomicUsize = AtomicUsize::new(usize::MAX);
+
+/// Returns the bytes of full chunks that fit into `memory_bytes` of the pool.
+pub fn compute_chunk_bytes(memory_bytes: usize) -> usize {
+    memory_bytes / SLAB_BYTES * SLOTS_PER_SLAB * CHUNK_LEN
+}
+
+/// Returns what a relay needs beyond its memory cache. A download evicts before it allocates, but an
+/// upload does not.
+pub fn compute_upload_bytes(memory_cache_bytes: usize, is_producer: bool) -> usize {
+    if is_producer { UPLOAD_BYTES_MAX.min(memory_cache_bytes / 4) } else { 0 }
+}
+
+/// Unmaps the unused memory beyond `chunk_bytes`, and stops the pool from growing beyond that ahead of need.
+pub fn limit_pool(chunk_bytes: usize) {
+    let slot_count = chunk_bytes.div_ceil(CHUNK_LEN);
+    SLOT_COUNT_MAX.store(slot_count, Ordering::Relaxed);
+    release_excess(slot_count, u64::MAX);
+}
+
+fn get_target_slot_count() -> usize {
+    SHARED_SLOT_COUNT.load(Ordering::Relaxed).min(SLOT_COUNT_MAX.load(Ordering::Relaxed))
+}
+
 /// One relay's part of the pool's size. Its drop unmaps the memory that is then unused and in excess.
 pub struct PoolShare {
     slot_count: usize,
 }
 
 impl PoolShare {
-    /// A download evicts before it allocates, but an upload does not, so `is_producer` adds room for one.
     pub fn new(memory_cache_bytes: usize, is_producer: bool) -> Self {
-        let upload_bytes =
-            if is_producer { UPLOAD_BYTES_MAX.min(memory_cache_bytes / 4) } else { 0 };
+        let upload_bytes = compute_upload_bytes(memory_cache_bytes, is_producer);
         let slot_count = (memory_cache_bytes + upload_bytes).div_ceil(CHUNK_LEN);
         let mut pool = POOL.lock();
         SHARED_SLOT_COUNT.fetch_add(slot_count, Ordering::Relaxed);
@@ -61,38 +84,45 @@ impl Drop for PoolShare {
         pool.removes_empty_slabs =
             SHARED_SLOT_COUNT.fetch_sub(self.slot_count, Ordering::Relaxed) == self.slot_count;
         drop(pool);
-        release_excess(u64::MAX);
+        release_excess(get_target_slot_count(), u64::MAX);
     }
 }
 
 /// Keeps the pool at the size of all shares, until the calling thread's group stops.
 pub fn maintain_pool() {
     let group = ThreadGroup::get_current();
+    if !grow_pool(&group) {
+        return;
+    }
+    tracing::info!("the memory cache is allocated");
+    loop {
+        let take_count = POOL.lock().get_take_count();
+        if !group.sleep_unless_stopping(RELEASE_INTERVAL) || !grow_pool(&group) {
+            return;
+        }
+        release_excess(get_target_slot_count(), take_count);
+    }
+}
+
+/// Returns false if `group` stops before the pool has its size.
+fn grow_pool(group: &ThreadGroup) -> bool {
     let mut seen_take_count = 0;
     // New memory is touched only while no chunk is arriving.
-    while POOL.lock().count_slots() < SHARED_SLOT_COUNT.load(Ordering::Relaxed) {
+    while POOL.lock().count_slots() < get_target_slot_count() {
         let take_count = POOL.lock().get_take_count();
         let is_idle = std::mem::replace(&mut seen_take_count, take_count) == take_count;
         if !group.sleep_unless_stopping(if is_idle { Duration::ZERO } else { IDLE_INTERVAL }) {
-            return;
+            return false;
         } else if is_idle {
             let slab = Slab::map_memory().touch_pages();
             POOL.lock().add_slab(slab);
         }
     }
-    tracing::info!("the memory cache is allocated");
-    loop {
-        let take_count = POOL.lock().get_take_count();
-        if !group.sleep_unless_stopping(RELEASE_INTERVAL) {
-            return;
-        }
-        release_excess(take_count);
-    }
+    true
 }
 
-/// Unmaps the slabs beyond the shares that were not used after `take_count`.
-fn release_excess(take_count: u64) {
-    let slot_count = SHARED_SLOT_COUNT.load(Ordering::Relaxed);
+/// Unmaps the slabs beyond `slot_count` that were not used after `take_count`.
+fn release_excess(slot_count: usize, take_count: u64) {
     let unused_slabs = POOL.lock().remove_unused_slabs(slot_count, take_count);
     // Unmapping takes milliseconds, so it happens outside the lock.
     drop(unused_slabs);

@@ -3,18 +3,35 @@
 //! A slot comes from the oldest slab that has a free one, so the slabs that a peak added empty first.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use memmap2::{Advice, MmapMut};
 use witness_wire::FRAME_LEN_MAX;
 
-const SLAB_BYTES: usize = 2 << 20;
+pub(crate) const SLAB_BYTES: usize = 2 << 20;
 const PAGE_BYTES: usize = 4096;
 
 /// A buffer ends on a sector boundary. A chunk is the last field of its frame, so it also starts on
 /// one, and goes to disk without a copy.
 pub(crate) const SECTOR_BYTES: usize = 512;
 pub(crate) const SLOT_BYTES: usize = FRAME_LEN_MAX.next_multiple_of(SECTOR_BYTES);
-const SLOTS_PER_SLAB: usize = SLAB_BYTES / SLOT_BYTES;
+pub(crate) const SLOTS_PER_SLAB: usize = SLAB_BYTES / SLOT_BYTES;
+
+static MAPPED_SLAB_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+/// Returns the memory of all slabs, including those that are being added or removed.
+pub(crate) fn get_mapped_bytes() -> usize {
+    MAPPED_SLAB_COUNT.load(Ordering::Relaxed) * SLAB_BYTES
+}
+
+/// Decrements `MAPPED_SLAB_COUNT` on drop.
+struct MappingGuard;
+
+impl Drop for MappingGuard {
+    fn drop(&mut self) {
+        MAPPED_SLAB_COUNT.fetch_sub(1, Ordering::Relaxed);
+    }
+}
 
 /// Its slab stays mapped until it is passed to [`Slabs::return_slot`].
 #[derive(Default)]
@@ -28,6 +45,8 @@ pub(crate) struct Slab {
     /// The value of [`Slabs::get_take_count`] after this slab's latest use.
     last_take_count: u64,
     _mapping: MmapMut,
+    /// It is dropped after the mapping.
+    _guard: MappingGuard,
 }
 
 impl Slab {
@@ -42,7 +61,8 @@ impl Slab {
         // `Slabs` only while it holds all of them.
         let bytes = unsafe { &mut *std::ptr::from_mut(&mut mapping[offset..][..SLAB_BYTES]) };
         let free_slots = bytes.chunks_exact_mut(SLOT_BYTES).rev().collect();
-        Self { free_slots, last_take_count: 0, _mapping: mapping }
+        MAPPED_SLAB_COUNT.fetch_add(1, Ordering::Relaxed);
+        Self { free_slots, last_take_count: 0, _mapping: mapping, _guard: MappingGuard }
     }
 
     pub(crate) fn touch_pages(mut self) -> Self {

@@ -57,9 +57,11 @@ async fn run_until_signal(
         relay.serve_http_api().await?;
         relay
             .call_api(async move |api| {
+                let result = api.start_memory_budget(config.storage.memory_cache_mib);
                 spawn_task(reload_on_signal(hangup, config, load_config, api));
+                result.map_err(|error| Error::from_failure(error.into()))
             })
-            .await?;
+            .await??;
         relay.wait_for_stop().await
     };
     tokio::select! {

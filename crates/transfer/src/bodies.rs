@@ -67,7 +67,7 @@ impl<V: Clone> Body<V> {
     }
 }
 
-fn get_cost_bytes(commitment: &Commitment) -> u64 {
+pub(crate) fn get_cost_bytes(commitment: &Commitment) -> u64 {
     commitment.witness_len.max(BODY_COST_BYTES_MIN)
 }
 
@@ -104,6 +104,11 @@ impl<S: ChunkScheme> Bodies<S> {
 
     pub fn get_used_bytes(&self) -> u64 {
         self.used_bytes
+    }
+
+    /// Returns the previous capacity.
+    pub fn replace_capacity(&mut self, capacity_bytes: u64) -> u64 {
+        std::mem::replace(&mut self.capacity_bytes, capacity_bytes)
     }
 
     /// Returns the bytes that must be evicted before the body of `commitment` can be reserved.

@@ -1,4 +1,7 @@
 //! Which bodies get memory. A body gives way to a higher [`Priority`], the lowest body first.
+//!
+//! An eviction discards all progress, and live witnesses keep arriving. So one old body has a reservation
+//! beside the cache, which no live witness takes.
 
 use std::cmp::Reverse;
 
@@ -9,7 +12,7 @@ use witness_primitives::{PeerKey, Timestamp};
 use witness_wire::ChunkScheme;
 
 use crate::availability::Exchange;
-use crate::bodies::Body;
+use crate::bodies::{Body, get_cost_bytes};
 use crate::outbox::{Outbox, Output};
 use crate::priority::{Class, Priority, is_below_limit};
 use crate::table::Table;
@@ -88,12 +91,22 @@ impl<S: ChunkScheme> Table<S> {
         // The first transfer keeps its memory, so that an overloaded node completes it.
         let first = (self.list_transfers_in_memory())
             .find(|it| it.is_in_progress() && it.lifecycle.get_priority() <= priority);
+        let (reserved_id, is_live) = (self.find_reserved_id(now, timing), claim.class.is_live());
         let mut candidates: Vec<_> = (self.bodies.list_bodies())
             .filter(|(id, body)| !body.is_pinned() && first.is_none_or(|it| it.id != **id))
             .filter_map(|(id, body)| {
-                let held = self.rank_body(now, id, body, timing);
-                self.can_evict(now, claim, (id, body, held), timing)
-                    .then(|| (Reverse(held), *id, body.get_cost_bytes()))
+                let (mut held, mut freed_bytes) =
+                    (self.rank_body(now, id, body, timing), body.get_cost_bytes());
+                let is_reserved = reserved_id == Some(*id);
+                if is_reserved {
+                    // A live claim moves it out of the cache, and any other takes over its reservation.
+                    if held.class >= if is_live { Class::InUse } else { Class::Background } {
+                        held = Priority { class: Class::Background, order: 0 };
+                    }
+                    freed_bytes += if is_live { 0 } else { get_cost_bytes(commitment) };
+                }
+                (is_reserved && is_live || self.can_evict(now, claim, (id, body, held), timing))
+                    .then_some((Reverse(held), *id, freed_bytes))
             })
             .collect();
         if candidates.iter().map(|(.., cost_bytes)| cost_bytes).sum::<u64>() < excess_bytes {
@@ -101,13 +114,29 @@ impl<S: ChunkScheme> Table<S> {
         }
         candidates.sort_unstable();
         for (_, id, cost_bytes) in candidates {
-            self.evict_body(now, id, store, outbox);
+            if !is_live || reserved_id != Some(id) {
+                self.evict_body(now, id, store, outbox);
+            }
             excess_bytes = excess_bytes.saturating_sub(cost_bytes);
             if excess_bytes == 0 {
                 break;
             }
         }
         true
+    }
+
+    /// Returns the old body that has the reservation: of those that a client or a peer waits for, the one
+    /// whose eviction would discard the most chunks. Its source may pause for each live witness.
+    fn find_reserved_id(&self, now: Timestamp, timing: &Timing) -> Option<CommitmentId> {
+        let is_awaited = |it: &&Transfer| {
+            let body = self.bodies.find_body(&it.id);
+            !it.lifecycle.is_live()
+                && it.availability.get_held_count() > 0
+                && body.is_some_and(|body| now < body.get_use_time() + timing.get_idle_us())
+                && (!it.is_complete() || it.lifecycle.get_client().is_some() && !is_served(it))
+        };
+        let awaited = self.list_transfers().iter().filter(is_awaited);
+        awaited.min_by_key(|it| Reverse(it.availability.get_held_count())).map(|it| it.id)
     }
 
     /// Any two bodies fit, and so does a published one. This evicts the excess once the disk can serve it.
@@ -120,6 +149,32 @@ impl<S: ChunkScheme> Table<S> {
         while let Some((&id, body)) = self.bodies.find_excess_body()
             && self.bodies.is_stored(&id)
             && self.rank_body(now, &id, body, &outbox.timing).class == Class::Unneeded
+        {
+            self.evict_body(now, id, store, outbox);
+        }
+    }
+
+    /// Changes the capacity. A lower one evicts the bodies that are not in use, down to two.
+    pub fn resize_cache(
+        &mut self,
+        now: Timestamp,
+        capacity_bytes: u64,
+        store: &CommitmentStore,
+        outbox: &mut Outbox<S>,
+    ) {
+        if self.bodies.replace_capacity(capacity_bytes) <= capacity_bytes {
+            return;
+        }
+        let reserved_id = self.find_reserved_id(now, &outbox.timing);
+        let mut candidates: Vec<_> = (self.bodies.list_bodies())
+            .filter(|(id, body)| !body.is_pinned() && reserved_id != Some(**id))
+            .map(|(id, body)| (self.rank_body(now, id, body, &outbox.timing), *id))
+            .filter(|(held, _)| held.class > Class::InUse)
+            .collect();
+        candidates.sort_unstable();
+        while self.bodies.get_used_bytes() > capacity_bytes
+            && self.bodies.list_bodies().count() > 2
+            && let Some((_, id)) = candidates.pop()
         {
             self.evict_body(now, id, store, outbox);
         }

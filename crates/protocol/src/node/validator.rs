@@ -206,6 +206,16 @@ impl<S: ChunkScheme> Node<S> {
         self.actions.len()
     }
 
+    pub fn get_cached_bytes(&self) -> u64 {
+        self.transfers.get_memory_bytes()
+    }
+
+    /// Gives the memory cache `capacity_bytes` in place of `memory_cache_bytes`, and evicts the unused excess.
+    pub fn resize_memory_cache(&mut self, now: Timestamp, capacity_bytes: u64) {
+        self.transfers.resize_cache(now, capacity_bytes, &self.store);
+        self.route_outputs(now);
+    }
+
     pub fn count_evicted_bodies(&self) -> u64 {
         self.counters.bodies_evicted
     }

@@ -421,9 +421,7 @@ fn live_witnesses_evict_unread_bodies_before_a_slow_fetch_for_a_peer() {
     assert!(is_old_witness_read_over_a_busy_link(16));
 }
 
-/// An expected failure: the two latest live witnesses take all the memory.
 #[test]
-#[should_panic(expected = "the old read times out with memory for two witnesses")]
 fn slow_fetch_for_a_peer_completes_with_memory_for_two_witnesses() {
     let is_read = is_old_witness_read_over_a_busy_link(6);
     assert!(is_read, "the old read times out with memory for two witnesses");
@@ -459,10 +457,45 @@ fn slow_fetch_for_a_peer_evicts_no_unread_body_of_a_validator() {
     assert_eq!(read_old_witness_past_lagging_validator().0, [0; 0]);
 }
 
-/// An expected failure: the validator's unread witnesses take all the memory.
 #[test]
-#[should_panic(expected = "the old read times out behind a lagging validator")]
 fn slow_fetch_for_a_peer_completes_beside_a_lagging_validator() {
     let (_, is_read) = read_old_witness_past_lagging_validator();
     assert!(is_read, "the old read times out behind a lagging validator");
+}
+
+#[test]
+fn old_read_adds_at_most_one_body_to_the_memory_cache_and_delays_no_live_block() {
+    let mut network = start_slow_line(6);
+    let old_block = Block::new(PRODUCER, 1, 3 * MIB);
+    let build_block = |height| old_block.sign_edited(PRODUCER, |it| it.height = height);
+    for height in 1..=24 {
+        network.publish_block(&build_block(height));
+        for _ in 0..20 {
+            if height > 9 {
+                (1..=4).for_each(|it| network.demand_witness(3, &build_block(it)));
+            }
+            network.advance_time(100);
+            for node in [1, 2] {
+                let cached_bytes = network.get_node(node).get_cached_bytes();
+                assert!(cached_bytes <= 9 * MIB as u64, "node {node} has {cached_bytes} bytes");
+            }
+        }
+        assert!(network.is_delivered(3, &build_block(height)), "height {height} is late");
+    }
+    assert!(network.get_node(3).get_counters().bodies_completed > 24, "no old read completes");
+}
+
+#[test]
+fn lowered_capacity_evicts_the_oldest_bodies_down_to_two() {
+    let mut network = Network::configure_line(2);
+    network.hosts[1].has_disk_cache = false;
+    let mut network = network.start();
+    let blocks = Vec::from_iter((1..=6).map(|height| Block::new(PRODUCER, height, MIB)));
+    blocks.iter().for_each(|block| network.assert_on_time(block));
+    network.advance_time(5000);
+    for (capacity_mib, expected_count) in [(4, 4), (0, 2)] {
+        network.call_node(1, |node, now| node.resize_memory_cache(now, capacity_mib << 20));
+        assert_eq!(network.get_node(1).get_cached_bytes(), (expected_count * MIB) as u64);
+        assert!(blocks[6 - expected_count..].iter().all(|block| network.is_held(1, block)));
+    }
 }

@@ -14,6 +14,7 @@ mod extract;
 mod half_close;
 mod header_corrections;
 mod import;
+mod memory_budget;
 mod monitoring;
 mod network_report;
 mod pauses;

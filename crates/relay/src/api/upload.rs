@@ -104,6 +104,10 @@ impl UploadPool {
         }
     }
 
+    pub(super) fn get_reserved_bytes(&self) -> usize {
+        BUDGET_BYTES as usize - self.available_bytes.available_permits()
+    }
+
     fn has_waiters(&self) -> bool {
         Arc::strong_count(&self.waiters) > 1
     }

@@ -27,6 +27,7 @@ pub use self::finding::{Check, Finding, Outcome, list_problems};
 use self::local_relay::LocalRelay;
 use self::members::{Member, Survey};
 pub(crate) use self::paths::probe_large_packets;
+pub(crate) use self::resources::MEMORY_OVERHEAD_MIB;
 pub(crate) use self::settings::{NodeSettings, check_host, describe_small_segments};
 pub use self::workload::{MonthlyTraffic, Workload};
 use crate::config::{Config, ConfigFiles};

@@ -12,7 +12,7 @@ use crate::keys::KeyFile;
 /// One for the event loop, and one for the API, the disk and the kernel's packet processing.
 const CORE_COUNT_MIN: u32 = 2;
 /// What a relay needs beside its memory cache: sockets, uploads, the stores and the program.
-const MEMORY_OVERHEAD_MIB: u64 = 256;
+pub(crate) const MEMORY_OVERHEAD_MIB: u64 = 256;
 
 pub(super) fn check_resources(config: &Config) -> [Finding; 2] {
     [(Check::Cpu, check_cpu(config)), (Check::Memory, check_memory(config))].map(

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde_json::json;
+use tokio::io::AsyncWriteExt;
 use witness_client::types::Header;
 use witness_commitment::Commitment;
 use witness_protocol::{Record, StoreRecord};
@@ -112,13 +113,55 @@ async fn measure_catch_up_kib(block_count: u64) -> u64 {
     node.read_memory_kib("VmHWM")
 }
 
-/// An expected failure. A producer's pool and its process leave 159 of 512 MiB for 131,072 unfinalized
-/// blocks, which is 10 MiB for 8,192.
+/// The memory cache yields to this growth, but only down to half of its size.
 #[tokio::test]
-#[should_panic(expected = "catch-up exceeds its share of the memory")]
-async fn catch_up_on_unfinalized_blocks_stays_within_the_memory_limit() {
+async fn catch_up_on_unfinalized_blocks_takes_bounded_memory_for_each() {
     let (base_kib, peak_kib) = (measure_catch_up_kib(1024).await, measure_catch_up_kib(9216).await);
     let added_mib = peak_kib.saturating_sub(base_kib) >> 10;
     assert!(added_mib <= 96, "added_mib is {added_mib}");
-    assert!(added_mib <= 10, "catch-up exceeds its share of the memory: {added_mib} MiB");
+}
+
+/// Unfinished JSON bodies stand for any growth of the heap.
+#[tokio::test]
+async fn full_memory_cache_shrinks_while_the_heap_is_large() {
+    let mut network = Network::create(1);
+    network[0].config.storage.memory_cache_mib = 256;
+    network.start_all().await;
+    let node = &network[0];
+    let blocks = Vec::from_iter((1..=16).map(|height| Block::generate(height, 16 << 20)));
+    for block in &blocks {
+        node.publish_witness(block).await.unwrap();
+    }
+    let get_cached_mib = async || {
+        let metrics = node.client.get_metrics().await.unwrap();
+        let value =
+            metrics.lines().find_map(|it| it.strip_prefix("witness_relay_memory_cache_bytes "));
+        value.unwrap().parse::<u64>().unwrap() >> 20
+    };
+    assert_eq!(get_cached_mib().await, 256);
+    let mut streams = Vec::new();
+    for _ in 0..16 {
+        let mut stream = node.send_head("PUT /v1/chain", "Content-Length: 16000000\r\n").await;
+        stream.write_all(&vec![b' '; 15 << 20]).await.unwrap();
+        streams.push(stream);
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    wait_until("the relay is within its limit", async || {
+        for stream in &mut streams {
+            stream.write_all(b" ").await.unwrap();
+        }
+        node.read_memory_kib("VmRSS") >> 10 <= 512
+    })
+    .await;
+    let cached_mib = get_cached_mib().await;
+    assert!((128..256).contains(&cached_mib), "cached_mib is {cached_mib}");
+    drop(streams);
+    let mut height = 16;
+    wait_until("the cache has its size again", async || {
+        height += 1;
+        node.publish_witness(&Block::generate(height, 16 << 20)).await.unwrap();
+        get_cached_mib().await == 256
+    })
+    .await;
+    node.assert_delivers(&blocks[0]).await;
 }

@@ -207,6 +207,10 @@ impl<S: ChunkScheme> Transfers<S> {
         }
     }
 
+    pub fn resize_cache(&mut self, now: Timestamp, capacity_bytes: u64, store: &CommitmentStore) {
+        self.table.resize_cache(now, capacity_bytes, store, &mut self.outbox);
+    }
+
     pub fn set_body_stored(&mut self, now: Timestamp, id: CommitmentId, is_stored: bool) {
         self.table.set_stored(now, id, is_stored, &mut self.outbox);
     }
