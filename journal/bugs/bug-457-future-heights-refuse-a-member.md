@@ -14,6 +14,6 @@ These options were rejected by reasoning, and not built:
 - Always require two signers. A chain with one producer would never refuse a removed node.
 - Tolerate a few missed blocks at the end of a turn. With short turns, one signer could skip all of them.
 
-**Cost.** After a restart, such a relay admits a removed node for 10 to 30 s of live blocks. One that has missed the end of a turn follows a roster change only with the next producer, or after 300 s. [Bug 459](bug-459-one-signer-moves-uncontradicted-estimate.md) is what remains.
+**Cost.** After a restart, such a relay admits a removed node for 10 to 30 s of live blocks. One that has missed the end of a turn follows a roster change only with the next producer, or after 300 s. [Bug 551](bug-551-two-keys-move-the-estimate.md) removed the second signer, and stores the estimate again. [Bug 459](bug-459-one-signer-moves-uncontradicted-estimate.md) is what remains.
 
-**Test.** `signer_of_a_later_turn_does_not_advance_the_estimate_while_the_chain_halts` and `finality_or_restart_discards_a_wrong_estimate` in `crates/peers/tests/rules/rosters.rs`.
+**Test.** `signer_of_a_later_turn_does_not_advance_the_estimate_while_the_chain_halts` and `finality_discards_a_wrong_estimate_durably` in `crates/peers/tests/rules/rosters.rs`.

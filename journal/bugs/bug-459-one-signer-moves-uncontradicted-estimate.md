@@ -6,9 +6,9 @@
 
 1. The current producer announces the end of its own turn. A node whose removal lies within that turn is refused early.
 2. The producer of a later turn does the same for any height of its own, if the relay sees no other block for 10 s after its start, or for 300 s later on.
-3. After the relay's start or outage, a past producer announces a height within its turn. That delays a roster change by 300 s for each higher height that it announces, at most until the next producer's turn.
+3. After the relay's start or outage, a past producer announces a height within its turn. That delays a roster change by 300 s for each higher height that it announces.
 
-A finality or a restart ends an early refusal. As in 0.5.0, only a rollback undoes the roster's early activation, and two early activations expire the oldest roster, whose removed nodes then stay refused.
+A finality ends an early refusal. As in 0.5.0, only a rollback undoes the roster's early activation, and two early activations expire the oldest roster, whose removed nodes then stay refused.
 
 **Cause.** Such a relay receives the same messages in these cases as in honest ones: a chain with one producer, or an outage of its own. Cases 2 and 3 look alike, so a shorter timeout for one worsens the other.
 

@@ -36,7 +36,10 @@ impl Peers {
     /// Reports the chain view's finality, which a rollback lowers. A node that a roster removes at or
     /// below `height` is not admitted.
     pub fn set_finalized_height(&mut self, height: Option<u64>) {
-        if self.rosters.set_finalized_height(height) {
+        let is_changed = self.rosters.set_finalized_height(height);
+        if self.rosters.discard_estimated_finality(height) {
+            self.apply_rosters();
+        } else if is_changed {
             self.apply_roles();
         }
     }

@@ -1,9 +1,9 @@
 //! The chain's height as a node without headers estimates it from live witnesses.
 //!
-//! The chain skips no turn. So a signer advances the estimate alone only once the turns of the other
-//! signers before its height are complete, and no signer lowers it. Nothing here is stored.
+//! The chain skips no turn. So a witness advances the estimate only once the turns of the other signers
+//! before its height are complete, or after a timeout without progress. A second signer proves nothing,
+//! because one node can have several keys.
 
-use witness_commitment::PublicKey;
 use witness_primitives::{SECOND_US, Timestamp};
 
 /// The result lags the witnesses by one to two such periods, in place of the delay of finality.
@@ -15,16 +15,15 @@ const MISSED_TURN_TIMEOUT_US: u64 = 300 * SECOND_US;
 #[derive(Clone, Copy, Debug)]
 pub struct WitnessHeight {
     pub height: u64,
-    pub signer: PublicKey,
-    /// The highest height below `height` that the schedule assigns to another signer.
+    /// The highest height below `height` that the schedule assigns to another signer than the witness's.
     pub previous_turn_end: Option<u64>,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct HeightEstimate {
     confirmed_height: Option<u64>,
-    /// A witness above `confirmed_height` that skips a turn, and the start of its timeout.
-    unconfirmed: Option<(WitnessHeight, Timestamp)>,
+    /// The height that the lowest witnesses beyond a skipped turn have reached, and the start of its timeout.
+    unconfirmed: Option<(u64, Timestamp)>,
     /// The start of the current period, and `confirmed_height` at that time.
     window: Option<(Timestamp, u64)>,
 }
@@ -46,22 +45,17 @@ impl HeightEstimate {
     fn advance_height(&mut self, now: Timestamp, witness: WitnessHeight) {
         // A node that has just started has no turn whose end it could wait for.
         let timeout_us = self.confirmed_height.map_or(HEIGHT_WINDOW_US, |_| MISSED_TURN_TIMEOUT_US);
-        let (height, unconfirmed) = match self.unconfirmed {
-            other if witness.previous_turn_end <= self.confirmed_height => {
-                (witness.height, other.map(|(other, _)| other))
-            }
-            // One of two signers is honest, so the chain has reached the lower height.
-            Some((other, _)) if other.signer != witness.signer => {
-                let higher = std::cmp::max_by_key(other, witness, |it| it.height);
-                (witness.height.min(other.height), Some(higher))
-            }
-            Some((_, since)) if now >= since + timeout_us => (witness.height, None),
-            other => {
-                self.unconfirmed = Some((witness, other.map_or(now, |(_, since)| since)));
-                return;
-            }
-        };
-        self.confirmed_height = Some(height);
-        self.unconfirmed = unconfirmed.filter(|it| it.height > height).map(|it| (it, now));
+        if witness.previous_turn_end <= self.confirmed_height {
+            (self.confirmed_height, self.unconfirmed) = (Some(witness.height), None);
+            return;
+        }
+        let (height, since) = self.unconfirmed.get_or_insert((witness.height, now));
+        // That holds for each lower witness too, so a signer of a later turn never wins against the chain.
+        if witness.previous_turn_end <= Some(*height) {
+            *height = witness.height;
+        }
+        if now >= *since + timeout_us {
+            (self.confirmed_height, self.unconfirmed) = (Some(*height), None);
+        }
     }
 }

@@ -41,6 +41,14 @@ pub struct ReplacedLimit {
     pub last_height: Option<u64>,
 }
 
+/// What a node without headers takes as the finalized height, for admission only.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct EstimatedFinality {
+    height: u64,
+    /// The chain view's finality at the time. Another one discards the estimate, and so corrects a wrong one.
+    reported_height: Option<u64>,
+}
+
 /// Everything that decides which roster applies. It survives a restart.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StoredRosters {
@@ -61,6 +69,8 @@ pub struct StoredRosters {
     /// The highest version that was active before a rollback.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     rolled_back_version: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    estimated_finality: Option<EstimatedFinality>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     replaced_limit: Option<ReplacedLimit>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -108,8 +118,10 @@ impl StoredRosters {
     /// Takes `height` as the chain's last after a rollback. Returns true if the known one was higher.
     pub fn lower_height(&mut self, height: u64) -> bool {
         let next_height = height.saturating_add(1);
+        let estimate = self.estimated_finality.as_mut().filter(|it| it.height > height);
+        let is_estimate_lowered = estimate.map(|it| it.height = height).is_some();
         if next_height >= self.next_height {
-            return false;
+            return is_estimate_lowered;
         }
         let active_version = self.get_roster_at(self.next_height).map(|roster| roster.version);
         self.rolled_back_version = self.rolled_back_version.max(active_version);
@@ -204,9 +216,6 @@ pub struct Rosters {
     stored: StoredRosters,
     default_max_witness_bytes: u64,
     height_estimate: HeightEstimate,
-    /// What a node without headers takes as the finalized height, for admission only. It is not
-    /// stored, and a reported finality discards it, so that either corrects a wrong one.
-    estimated_final_height: Option<u64>,
     height_reported_at: Option<Timestamp>,
     finalized_height: Option<u64>,
     /// What a private node's peers report. Unless it is empty, it replaces the rosters' limits.
@@ -223,7 +232,6 @@ impl Rosters {
             stored,
             default_max_witness_bytes,
             height_estimate: HeightEstimate::default(),
-            estimated_final_height: None,
             height_reported_at: None,
             finalized_height: None,
             reported_limits: WitnessLimitMap::new(),
@@ -306,22 +314,24 @@ impl Rosters {
     pub(crate) fn set_finalized_height(&mut self, height: Option<u64>) -> bool {
         let previous_count = self.list_admitting().len();
         if std::mem::replace(&mut self.finalized_height, height) != height {
-            self.discard_estimate();
+            self.height_estimate = HeightEstimate::default();
         }
         self.list_admitting().len() != previous_count
     }
 
-    /// Returns true if that changes which rosters admit their nodes.
-    fn discard_estimate(&mut self) -> bool {
-        let previous_count = self.list_admitting().len();
-        (self.height_estimate, self.estimated_final_height) = Default::default();
-        self.list_admitting().len() != previous_count
+    /// Returns true if there was an estimate from before the finalized height became `height`.
+    pub(crate) fn discard_estimated_finality(&mut self, height: Option<u64>) -> bool {
+        self.stored.estimated_finality.take_if(|it| it.reported_height != height).is_some()
+    }
+
+    fn get_estimated_final_height(&self) -> Option<u64> {
+        self.stored.estimated_finality.map(|it| it.height)
     }
 
     /// Lists the rosters from the one that applies at the finalized height. An earlier one stays
     /// stored, because a rollback makes it apply again.
     fn list_admitting(&self) -> &[Arc<Roster>] {
-        let height = self.finalized_height.max(self.estimated_final_height);
+        let height = self.finalized_height.max(self.get_estimated_final_height());
         let index = height.and_then(|height| self.stored.find_effective(height));
         &self.stored.rosters[index.unwrap_or(0)..]
     }
@@ -335,7 +345,8 @@ impl Rosters {
     pub(crate) fn lower_height(&mut self, now: Timestamp, height: u64) -> bool {
         // Witnesses of the abandoned branch must not yield an estimate.
         self.height_reported_at = Some(now);
-        self.discard_estimate() | self.stored.lower_height(height)
+        self.height_estimate = HeightEstimate::default();
+        self.stored.lower_height(height)
     }
 
     /// Returns true if another roster took effect, or one stopped admitting its nodes.
@@ -351,9 +362,11 @@ impl Rosters {
         let has_advanced =
             pending_height.is_some_and(|it| it <= next_height && self.stored.advance_height(it));
         // No validator reports a finality to this node, so a removal would otherwise never be final.
-        let (previous_count, final_height) =
-            (self.list_admitting().len(), Some(height.min(self.stored.next_height)));
-        self.estimated_final_height = self.estimated_final_height.max(final_height);
+        let previous_count = self.list_admitting().len();
+        let height =
+            height.min(self.stored.next_height).max(self.get_estimated_final_height().unwrap_or(0));
+        self.stored.estimated_finality =
+            Some(EstimatedFinality { height, reported_height: self.finalized_height });
         has_advanced || self.list_admitting().len() != previous_count
     }
 

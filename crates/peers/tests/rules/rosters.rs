@@ -6,9 +6,8 @@ use crate::harness::*;
 
 /// Reports a live witness. Signer `n` has the heights from `1000 * n` to `1000 * n + 999`.
 fn record_witness(host: &mut Host, height: u64) {
-    let signer = get_identity(height as usize / 1000);
     let previous_turn_end = (height / 1000 * 1000).checked_sub(1);
-    host.peers.record_witness_height(host.now, WitnessHeight { height, signer, previous_turn_end });
+    host.peers.record_witness_height(host.now, WitnessHeight { height, previous_turn_end });
 }
 
 /// Reports one of `heights` every 2 s, each followed by `hostile_height`.
@@ -168,10 +167,11 @@ fn node_without_headers_refuses_a_removed_node_until_a_rollback() {
         assert!(!host.is_admitted(4), "effective_height is {effective_height}");
         host.take_outputs();
         host.restart();
-        publish_witnesses(&mut host, 115..122, None);
+        assert!(!host.is_admitted(4), "effective_height is {effective_height}");
+        host.peers.set_finalized_height(finalized_height);
         assert!(!host.is_admitted(4), "effective_height is {effective_height}");
         host.peers.lower_height(host.now, 99);
-        assert!(effective_height == 0 || host.is_admitted(4));
+        assert_eq!(host.is_admitted(4), effective_height > 0);
         host.peers.set_finalized_height(Some(99));
         assert_eq!(host.is_admitted(4), effective_height > 0);
     }
@@ -183,7 +183,7 @@ fn signer_of_a_later_turn_does_not_advance_the_estimate_while_the_chain_halts() 
         let mut host = start_with_removal(2_000);
         publish_witnesses(&mut host, first_height..first_height + 8, None);
         for round in 0..3 {
-            publish_witnesses(&mut host, 2_100..2_240, None);
+            publish_witnesses(&mut host, 2_100..2_240, (round > 0).then_some(3_100));
             assert!(host.is_admitted(4), "first_height is {first_height}");
             assert_eq!(host.get_active_version(), 1);
             record_witness(&mut host, first_height + 8 + round);
@@ -200,8 +200,21 @@ fn signer_of_a_past_turn_does_not_delay_the_estimate() {
 }
 
 #[test]
-fn estimate_passes_a_missed_turn_with_a_second_signer_or_after_the_timeout() {
-    for heights in [1_995..2_015, 1_100..1_265] {
+fn two_keys_do_not_advance_the_estimate_beside_the_chain() {
+    // The node starts in the first turn, or in a later one.
+    for first_height in [1, 1_001] {
+        let mut host = start_with_removal(2_000);
+        for height in first_height..first_height + 400 {
+            host.run_for(2 * SECOND_US);
+            [2_100, 3_100, height].into_iter().for_each(|it| record_witness(&mut host, it));
+        }
+        assert_eq!((host.is_admitted(4), host.get_active_version()), (true, 1));
+    }
+}
+
+#[test]
+fn estimate_passes_a_missed_turn_after_the_timeout() {
+    for heights in [1_995..2_160, 1_100..1_265] {
         let mut host = start_with_removal(1_005);
         publish_witnesses(&mut host, 1..10, None);
         publish_witnesses(&mut host, heights, Some(3));
@@ -210,17 +223,23 @@ fn estimate_passes_a_missed_turn_with_a_second_signer_or_after_the_timeout() {
 }
 
 #[test]
-fn finality_or_restart_discards_a_wrong_estimate() {
-    let corrections: [fn(&mut Host); 2] =
-        [|host| host.peers.set_finalized_height(Some(3)), Host::restart];
-    for correct_estimate in corrections {
-        let mut host = start_with_removal(500);
-        publish_witnesses(&mut host, 600..620, None);
-        assert!(!host.is_admitted(4));
-        host.take_outputs();
-        correct_estimate(&mut host);
-        assert!(host.is_admitted(4));
+fn estimate_follows_short_turns_after_a_start() {
+    let mut host = start_with_removal(20_000);
+    for turn_index in 5..35 {
+        publish_witnesses(&mut host, turn_index * 1000 + 999..turn_index * 1000 + 1000, None);
     }
+    assert!(!host.is_admitted(4));
+}
+
+#[test]
+fn finality_discards_a_wrong_estimate_durably() {
+    let mut host = start_with_removal(500);
+    publish_witnesses(&mut host, 600..620, None);
+    assert!(!host.is_admitted(4));
+    host.peers.set_finalized_height(Some(3));
+    assert!(host.is_admitted(4));
+    host.restart();
+    assert!(host.is_admitted(4));
 }
 
 /// An expected failure: nothing contradicts the current producer at a node without headers.

@@ -159,7 +159,7 @@ impl<S: ChunkScheme> Node<S> {
             let earlier_turns = &turns[..turns.partition_point(|it| it.last_height < height)];
             let previous_turn_end =
                 earlier_turns.iter().rfind(|it| it.producer != signer).map(|it| it.last_height);
-            let witness = WitnessHeight { height, signer, previous_turn_end };
+            let witness = WitnessHeight { height, previous_turn_end };
             self.peers.record_witness_height(now, witness);
             // Before catch-up, a peer could announce an old witness as a new one.
             if class == FrameClass::Useful && self.store.get_waiting_for().is_none() {
