@@ -956,12 +956,14 @@ components:
               witness_len: { $ref: "#/components/schemas/OptionalUnsigned", description: Null if this relay has only the header. }
               started_at: { $ref: "#/components/schemas/Unsigned", description: The origin of the block's times. }
               two_thirds: { $ref: "#/components/schemas/MeasuredTime" }
+              is_two_thirds_unknown: { type: boolean, description: "two_thirds is null, and not infinite: the members of unknown_count decide it." }
               last: { $ref: "#/components/schemas/MeasuredTime" }
+              is_last_unknown: { type: boolean, description: The same for last. }
               slowest: { $ref: "#/components/schemas/MeasuredTime" }
               on_time_count: { $ref: "#/components/schemas/Unsigned" }
               late_count: { $ref: "#/components/schemas/Unsigned" }
               missing_count: { $ref: "#/components/schemas/Unsigned", description: Members that have answered and lack the witness. }
-              unknown_count: { $ref: "#/components/schemas/Unsigned", description: Members with is_unknown. The other counts and the times omit them. }
+              unknown_count: { $ref: "#/components/schemas/Unsigned", description: Members with is_unknown. The other counts omit them. The times are then upper bounds. }
         regions:
           type: array
           items:

@@ -1,4 +1,4 @@
-# Bug 427: `network report` showed a partition as a success (partly open)
+# Bug 427: `network report` showed a partition as a success
 
 **Found by** a language model that wrote none of the code, testing the fix of bug 498 on real processes.
 
@@ -10,5 +10,7 @@
 
 **Test.** `counts_members_whose_first_timeline_is_a_later_one_as_missing` in `crates/relay/src/network_report/tests.rs`.
 
-**Open.** Members that were down and have restarted are omitted from the two thirds: `two_thirds_are_those_of_the_whole_roster` is the expected failure. The figure needs a third value, unknown.
-The node test of bug 498 also no longer expects a finding with the cause `restart`.
+**Second form.** Members that had restarted were omitted from the two thirds, so two of six could reach them. The denominator is now the roster, and a figure that those members decide is *unknown*:
+null with a flag in the JSON. `two_thirds_are_those_of_the_whole_roster` tests it.
+
+**Cost.** An alert that tests only `two_thirds` fires after a rolling restart, as in 0.5.0.

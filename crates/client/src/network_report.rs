@@ -49,7 +49,8 @@ pub enum FindingKind {
     Host,
 }
 
-/// Times count from `started_at`, and omit the members of `unknown_count`. `None` is infinite.
+/// Times count from `started_at`. `None` is infinite, or unknown if the time's flag says so. With an
+/// `unknown_count`, a time is an upper bound.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct BlockReport {
     pub height: u64,
@@ -60,8 +61,14 @@ pub struct BlockReport {
     pub started_at: Timestamp,
     /// Until two thirds of the roster held the witness.
     pub two_thirds: Option<MeasuredTime>,
+    /// The members of `unknown_count` decide whether `two_thirds` is on time, or finite.
+    #[serde(default)]
+    pub is_two_thirds_unknown: bool,
     /// Until the whole roster held it.
     pub last: Option<MeasuredTime>,
+    /// Like `is_two_thirds_unknown`, for `last`.
+    #[serde(default)]
+    pub is_last_unknown: bool,
     /// The last of the members that claim the witness.
     pub slowest: Option<SlowestMember>,
     pub on_time_count: usize,

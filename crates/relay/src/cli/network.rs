@@ -1,7 +1,6 @@
 //! `network report`: whether the whole roster held the recent blocks within the deadline.
 
 use std::collections::BTreeMap;
-use std::convert::identity;
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -96,13 +95,10 @@ pub(super) fn list_summary_lines(report: &NetworkReport) -> Vec<String> {
         format_identity(report, report.reported_by),
         humantime::format_rfc3339_seconds(created_at),
     )];
-    let count_blocks = |member_count: usize, get_count_min: fn(usize) -> usize| {
-        let is_reached = |block: &&BlockReport| {
-            let count_min = get_count_min(member_count.saturating_sub(block.unknown_count));
-            block.on_time_count >= count_min.max(1)
-        };
-        report.blocks.iter().filter(is_reached).count()
+    let count_blocks = |count_min: usize| {
+        report.blocks.iter().filter(|block| block.on_time_count >= count_min.max(1)).count()
     };
+    let two_thirds_count = (2 * member_count).div_ceil(3);
     if report.blocks.is_empty() {
         lines.push(
             "This relay has no timeline of a block in this range whose deadline has passed."
@@ -113,20 +109,26 @@ pub(super) fn list_summary_lines(report: &NetworkReport) -> Vec<String> {
     let mut line = format!(
         "Within {}, {} of {} reached two thirds of the roster, and {} reached every member.",
         format_milliseconds(Some(report.deadline_us)),
-        count_blocks(member_count, |count| (2 * count).div_ceil(3)),
+        count_blocks(two_thirds_count),
         format_count(report.blocks.len(), "block"),
-        count_blocks(member_count, identity),
+        count_blocks(member_count),
     );
     if answered_count < member_count {
-        line += &format!(
-            " {} reached every member that answered.",
-            count_blocks(answered_count, identity)
-        );
+        line += &format!(" {} reached every member that answered.", count_blocks(answered_count));
     }
     lines.push(line);
     if let Some(count @ 1..) = report.blocks.iter().map(|block| block.unknown_count).max() {
+        let count_undecided = |count_min: usize| {
+            let is_undecided = |it: &&BlockReport| {
+                (it.on_time_count + 1..=it.on_time_count + it.unknown_count).contains(&count_min)
+            };
+            report.blocks.iter().filter(is_undecided).count()
+        };
         lines.push(format!(
-            "The figures omit up to {} without a timeline, as after a restart (unknown).",
+            "Unknown: {} more may have reached two thirds, and {} every member. Up to {} lost the \
+             timeline in a restart.",
+            count_undecided(two_thirds_count),
+            count_undecided(member_count),
             format_count(count, "member")
         ));
     }
@@ -185,13 +187,16 @@ pub(super) fn list_block_rows(report: &NetworkReport) -> Vec<[String; 10]> {
         )
     };
     let format_row = |block: &BlockReport| {
-        let is_known = block.unknown_count < report.members.len();
+        let format_figure = |time, is_unknown| match is_unknown {
+            true => "unknown".to_owned(),
+            false => format_time(time),
+        };
         [
             block.height.to_string(),
             format!("{:.16}", block.producer),
             format_optional(block.witness_len.map(format_bytes)),
-            format_optional(is_known.then(|| format_time(block.two_thirds))),
-            format_optional(is_known.then(|| format_time(block.last))),
+            format_figure(block.two_thirds, block.is_two_thirds_unknown),
+            format_figure(block.last, block.is_last_unknown),
             block.on_time_count.to_string(),
             block.late_count.to_string(),
             block.missing_count.to_string(),

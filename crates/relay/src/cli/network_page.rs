@@ -75,8 +75,10 @@ fn render_time_chart(report: &NetworkReport) -> String {
     chart.add_line("deadline", [(0.0, deadline_ms), (f64::INFINITY, deadline_ms)]);
     let mut add_series = |class, get_time: fn(&BlockReport) -> Option<MeasuredTime>| {
         let get_point = |it| (get_position(it), convert_to_ms(get_time(it).map(|it| it.time_us)));
-        chart.add_line(class, report.blocks.iter().map(get_point));
-        for block in &report.blocks {
+        let blocks =
+            report.blocks.iter().filter(|it| get_time(it).is_some() || !it.is_two_thirds_unknown);
+        chart.add_line(class, blocks.clone().map(get_point));
+        for block in blocks {
             let ((position, time_ms), time) = (get_point(block), get_time(block));
             let error_ms = convert_to_ms(Some(time.map_or(0, |it| it.uncertainty_us)));
             chart.add_line(class, [(position, time_ms - error_ms), (position, time_ms + error_ms)]);
@@ -90,7 +92,7 @@ fn render_time_chart(report: &NetworkReport) -> String {
     };
     add_series("last", |block| Some(block.slowest?.time));
     add_series("two-thirds", |block| block.two_thirds);
-    for block in report.blocks.iter().filter(|block| block.last.is_none()) {
+    for block in report.blocks.iter().filter(|it| it.last.is_none() && !it.is_last_unknown) {
         let tooltip = format!("height {}: not every member claims the witness", block.height);
         chart.add_marker("undelivered", (get_position(block), f64::INFINITY), &tooltip);
     }
@@ -110,9 +112,8 @@ fn render_spread_chart(report: &NetworkReport) -> String {
         create_time_axis(report),
         Axis::new("% of the roster that held the witness", 100.0),
     );
-    for (block_index, block) in report.blocks.iter().enumerate() {
-        let known_count = report.members.len().saturating_sub(block.unknown_count).max(1);
-        let get_percent = |count: usize| 100.0 * count as f64 / known_count as f64;
+    for block_index in 0..report.blocks.len() {
+        let get_percent = |count: usize| 100.0 * count as f64 / report.members.len().max(1) as f64;
         let mut times_us: Vec<_> =
             report.members.iter().filter_map(|it| it.find_completion_us(block_index)).collect();
         times_us.sort_unstable();

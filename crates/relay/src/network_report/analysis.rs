@@ -140,17 +140,25 @@ fn describe_block(survey: &Survey, block: &RecentBlock, start: Interval) -> Bloc
         .map(|&(time, identity)| SlowestMember { identity, time: time.measure_from(start) });
     let unknown_count =
         iter_summaries(survey).filter(|it| has_lost_timeline(it, block, start)).count();
-    let member_count = survey.answers.len() - unknown_count;
+    let member_count = survey.answers.len();
+    let two_thirds_count = (2 * member_count).div_ceil(3);
     let on_time_count =
         times.iter().filter(|it| it.measure_from(start).time_us <= survey.deadline_us).count();
+    let is_unknown = |count_min: usize| {
+        let is_undecided = |count| count < count_min && count_min <= count + unknown_count;
+        is_undecided(on_time_count) || is_undecided(times.len())
+    };
     BlockReport {
         height: block.id.height,
         block_hash: block.id.block_hash,
         producer: block.producer,
         witness_len: block.witness_len,
         started_at: start.estimate,
-        two_thirds: Interval::select_rank(&times, (2 * member_count).div_ceil(3).saturating_sub(1))
+        two_thirds: Interval::select_rank(&times, two_thirds_count.saturating_sub(1))
+            .filter(|_| !is_unknown(two_thirds_count))
             .map(|time| time.measure_from(start)),
+        is_two_thirds_unknown: is_unknown(two_thirds_count),
+        is_last_unknown: is_unknown(member_count),
         last: slowest.filter(|_| times.len() == member_count).map(|member| member.time),
         slowest,
         on_time_count,

@@ -128,7 +128,8 @@ fn omits_members_without_a_timeline_after_a_restart_from_the_figures() {
     let report = analyze_survey(&survey);
     let block = &report.blocks[0];
     assert_eq!((block.on_time_count, block.missing_count, block.unknown_count), (3, 0, 3));
-    assert_eq!([block.two_thirds, block.last].map(|it| it.unwrap().time_us), [510_000, 530_000]);
+    assert_eq!((block.two_thirds, block.is_two_thirds_unknown), (None, true));
+    assert_eq!((block.last, block.is_last_unknown), (None, true));
     let regions: Vec<_> =
         report.regions.iter().map(|it| (it.median_us, it.unknown_count)).collect();
     assert_eq!(regions, [(Some(530_000), 0), (Some(510_000), 1), (None, 2)]);
@@ -147,15 +148,31 @@ fn counts_members_whose_first_timeline_is_a_later_one_as_missing() {
 }
 
 #[test]
-#[should_panic(expected = "two of six members count as two thirds")]
 fn two_thirds_are_those_of_the_whole_roster() {
-    let mut survey = create_survey(6);
-    for index in [2, 3, 4, 5] {
-        let summary = get_summary(&mut survey, index);
-        (summary.blocks, summary.started_at) = (Vec::new(), summary.replied_at);
+    // The counts are of six members. The expected values are whether `two_thirds` is on time and
+    // whether it is unknown, and whether `last` is unknown.
+    for (unknown_count, late_count, missing_count, expected) in [
+        (4, 0, 0, (None, true, true)),
+        (2, 0, 0, (Some(true), false, true)),
+        (2, 1, 0, (None, true, true)),
+        (1, 3, 0, (Some(false), false, true)),
+        (1, 0, 3, (None, false, false)),
+        (1, 0, 1, (Some(true), false, false)),
+    ] {
+        let mut survey = create_survey(6);
+        delay_members(&mut survey, 1..=late_count, "peers");
+        for index in 6 - unknown_count - missing_count..6 {
+            let summary = get_summary(&mut survey, index);
+            summary.blocks = Vec::new();
+            if index >= 6 - unknown_count {
+                summary.started_at = summary.replied_at;
+            }
+        }
+        let block = &analyze_survey(&survey).blocks[0];
+        let is_on_time = block.two_thirds.map(|it| it.time_us <= survey.deadline_us);
+        let actual = (is_on_time, block.is_two_thirds_unknown, block.is_last_unknown);
+        assert_eq!((actual, block.last), (expected, None), "{block:?}");
     }
-    let two_thirds = analyze_survey(&survey).blocks[0].two_thirds;
-    assert_eq!(two_thirds, None, "two of six members count as two thirds");
 }
 
 #[test]

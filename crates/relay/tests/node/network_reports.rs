@@ -71,11 +71,9 @@ async fn names_paused_and_restarted_members_and_counts_a_stopped_one_as_infinite
     let mut network = Network::create_managed(6, &["a", "b", "c", "d", "e", "f"]);
     network.start_all().await;
     network[4].send_signal(Signal::STOP);
+    network[5].kill().await;
     let block = Block::generate(1, 1 << 20);
     deliver_block(&network.nodes[..4], &block).await;
-    network[5].assert_delivers(&block).await;
-    network[5].wait_for_body_file(&block).await;
-    network[5].stop().await;
 
     let report = create_report(&network[1]).await;
     let [answered, unreachable] = [MemberStatus::Answered, MemberStatus::Unreachable];
@@ -88,18 +86,26 @@ async fn names_paused_and_restarted_members_and_counts_a_stopped_one_as_infinite
     network[4].send_signal(Signal::CONT);
     network[4].assert_delivers(&block).await;
     network[5].start_ready().await;
+    network[5].assert_delivers(&block).await;
     let report = create_report(&network[1]).await;
-    for (index, expected) in [(4, Some("pause")), (5, None)] {
+    for (index, expected) in [(4, "pause"), (5, "restart")] {
         let subject = network[index].identity.to_string();
         let finding = report.findings.iter().find(|it| it.subject == subject);
         let cause = finding.and_then(|it| it.cause.as_deref());
-        assert_eq!(cause, expected, "{:?}", report.findings);
+        assert_eq!(cause, Some(expected), "{:?}", report.findings);
     }
-    let delivery = report.members[5].find_delivery(0).unwrap();
-    assert_eq!(delivery.cause.as_deref(), Some("restart"));
+    assert!(report.blocks[0].last.is_some());
+
+    // A member that restarts after its delivery is neither late nor on time.
+    network[3].wait_for_body_file(&block).await;
+    network[3].stop().await;
+    network[3].start_ready().await;
+    let report = create_report(&network[1]).await;
+    let subject = network[3].identity.to_string();
+    assert!(report.findings.iter().all(|it| it.subject != subject), "{:?}", report.findings);
     let block = &report.blocks[0];
     assert_eq!((block.on_time_count + block.late_count, block.missing_count), (5, 0));
-    assert!(block.last.is_some());
+    assert_eq!((block.unknown_count, block.last, block.is_last_unknown), (1, None, true));
     network.assert_no_blame().await;
 }
 
