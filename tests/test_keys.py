@@ -336,9 +336,6 @@ def test_web3signer_that_lists_the_key_but_cannot_sign_is_not_ready(
     assert len(set(web3signer.signed_messages)) == 1
 
 
-@pytest.mark.xfail(
-    reason="the failed request is only in memory", raises=AssertionError, strict=True
-)
 def test_restart_keeps_the_warning_of_a_web3signer_that_cannot_sign(
     network: Network, relay: Relay, web3signer: Web3Signer
 ) -> None:
@@ -355,6 +352,20 @@ def test_restart_keeps_the_warning_of_a_web3signer_that_cannot_sign(
 
     wait_until(lambda: "has not replied yet" not in get_warnings(), "the first probe has ended")
     assert "HTTP 500" in get_warnings()
+
+
+def test_web3signer_that_has_never_signed_is_probed_with_one_message(
+    network: Network, relay: Relay, web3signer: Web3Signer
+) -> None:
+    use_key(relay, format_web3signer_key(web3signer.start()))
+    relay.run_cli("key", "import", "--min-height", 0)
+    web3signer.sign = lambda *_: (500, "")
+    network.start(is_ready_expected=False)
+    wait_for_warning(relay, "HTTP 500")
+    assert relay.send_request("GET", "/readyz").status == 503
+    web3signer.sign = web3signer.sign_correctly
+    relay.wait_until_ready()
+    assert (len(set(web3signer.probe_messages)), web3signer.signed_messages) == (1, [])
 
 
 def test_web3signer_with_many_keys_signs(

@@ -78,12 +78,24 @@ def test_service_signs_after_an_import_by_root(network: Network, relay: Relay, c
     assert relay.send_request("PUT", f"/v1/witnesses/{format_block(1)}", b"first").status == 200
 
 
-@pytest.mark.xfail(reason="root cannot know the service's user", raises=AssertionError, strict=True)
-def test_service_starts_after_an_import_by_root_in_a_sticky_directory(relay: Relay) -> None:
+UNKNOWN_USER = pytest.mark.xfail(
+    reason="no file names the service's user", raises=AssertionError, strict=True
+)
+
+
+@pytest.mark.parametrize("root_file_count", [0, 1, pytest.param(2, marks=UNKNOWN_USER)])
+def test_service_starts_after_an_import_by_root_in_a_sticky_directory(
+    relay: Relay, root_file_count: int
+) -> None:
     directory = relay.directory / "signed/records"
     directory.mkdir(parents=True)
     os.chown(directory, 0, USER_ID)
     directory.chmod(0o1770)
+    for path, mode in [(relay.directory / "producer.key", 0o640), (relay.directory, 0o770)][
+        :root_file_count
+    ]:
+        os.chown(path, 0, USER_ID)
+        path.chmod(mode)
     relay.run_cli("key", "import", "--min-height", 0)
     relay.start()
 

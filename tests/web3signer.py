@@ -17,6 +17,7 @@ import yaml
 from eth_keys.datatypes import PrivateKey
 
 SIGN_PATH = "/api/v1/eth1/sign/"
+PROBE_CHAIN_ID = b"witness-relay-signer-probe"
 JSON_TYPE, TEXT_TYPE = "application/json", "text/plain; charset=utf-8"
 
 
@@ -36,6 +37,7 @@ class Web3Signer(ThreadingHTTPServer):
         self.document = openapi_file and yaml.safe_load(openapi_file.read_text())
         self.sign: Callable[[PrivateKey, bytes], tuple[int, str]] = self.sign_correctly
         self.signed_messages: list[bytes] = []
+        self.probe_messages: list[bytes] = []
         self.violations: list[jsonschema.ValidationError | LookupError | ValueError] = []
 
     def start(self, tls_context: ssl.SSLContext | None = None) -> str:
@@ -63,7 +65,8 @@ class Handler(BaseHTTPRequestHandler):
         data = bytes.fromhex(request["data"].removeprefix("0x"))
         status, text = 404, ""
         if key := self.server.keys.get(self.path.removeprefix(SIGN_PATH)):
-            self.server.signed_messages.append(data)
+            is_probe = PROBE_CHAIN_ID in data
+            (self.server.probe_messages if is_probe else self.server.signed_messages).append(data)
             status, text = self.server.sign(key, data)
         self.send_body(request, status, TEXT_TYPE, text)
 

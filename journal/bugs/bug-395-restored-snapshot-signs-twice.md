@@ -10,10 +10,10 @@
 
 **Fix.** Each signature first goes to a *boot marker* in `/dev/shm`. A start whose record lacks that block adds it, and closes the heights up to the highest one signed.
 
-**Cost.** One write to memory for each signature, and 4 KiB for each key. An ordinary restart is unchanged. The systemd unit no longer has `RemoveIPC`.
+**Cost.** One symbolic link in memory for each signature. An ordinary restart is unchanged. The systemd unit no longer has `RemoveIPC`.
 
 **Still open.** A reboot, another host or a new container has no marker. So has a key after an import with too low a `--min-height`, or one that is used elsewhere. A resumed memory snapshot has
 an old one. [Silent holders](../silent-holders.md) shows that no rule covers these.
 
 **Test.** In `crates/relay/tests/node/silent_holders.rs`: `restored_snapshot_signs_no_block_again_and_signs_the_next`, and the expected failures
-`restored_snapshot_signs_no_block_again_after_a_reboot` and `key_signs_no_block_again_after_an_import_with_too_low_a_height`.
+`restored_snapshot_signs_no_block_again_after_a_reboot`, `resumed_memory_snapshot_signs_no_block_again` and `key_signs_no_block_again_after_an_import_with_too_low_a_height`.

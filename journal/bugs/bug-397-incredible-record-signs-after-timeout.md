@@ -11,4 +11,4 @@ if the record was a separate signer's, or if the validator had first repeated an
 
 **Cost.** With a separate signer, bugs 393 and 394 stop signing as they did in 0.5.0. Reporting the mark in the signer's probe would not suffice: a reply can be a second older than the record, so the call that signs would have to carry the condition.
 
-**Tests.** `record_that_is_declared_unused_becomes_credible_only_by_a_first_signature` in `crates/relay/src/storage/signing/record_tests.rs`, and the two tests `with_a_signer` in `crates/relay/tests/node/silent_holders.rs`, one of them an expected failure.
+**Tests.** `declared_record_is_credible_only_above_the_start_height_or_after_a_first_signature` in `crates/relay/src/storage/signing/record_tests.rs`, and the two tests `with_a_signer` in `crates/relay/tests/node/silent_holders.rs`, one of them an expected failure.

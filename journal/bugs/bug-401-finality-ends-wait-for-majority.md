@@ -10,7 +10,7 @@
 
 **Cost.** Such a node is unready for 30 s while half of its peers are silent, also after finality has passed its first header. It delivers new blocks meanwhile.
 
-**Still open.** A view with finality and no header has no old heights. Counting final heights as old failed `wiped_node_joins_after_a_rollback_below_a_roster_change`:
-most members of the earlier roster are gone there, so readiness would wait for the timeout.
+A view with finality and no header has no old heights. Counting final heights as old failed `wiped_node_joins_after_a_rollback_below_a_roster_change`:
+most members of the earlier roster are gone there, so readiness would wait for the timeout. Such a node now becomes ready, and only its lookups of final blocks wait for the majority.
 
-**Tests.** The two tests `finality_` in `crates/commitment-store/tests/rules/recovery_timeouts.rs`, one of them an expected failure.
+**Tests.** The two tests `finality_` in `crates/commitment-store/tests/rules/recovery_timeouts.rs`.

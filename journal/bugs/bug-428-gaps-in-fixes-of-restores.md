@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
-| In a restored network, a key signed twice after `key import FILE --min-height 0`, or after `--min-height 0` and a move | A file import cleared the mark of bug 397, and an export omitted it | Any import with height 0 sets it, and the file carries it | `a_record_from_minimum_height_0_stays_marked_*` |
+| In a restored network, a key signed twice after `key import FILE --min-height 0`, or after `--min-height 0` and a move | A file import cleared the mark of bug 397, and an export omitted it | Any import with height 0 sets it, and the file carries it | `a_record_from_a_minimum_height_stays_marked_*` |
 | A repeated `key import FILE` on a restored snapshot permitted a second signature | Every import removed a contradicting boot marker | A file import applies the marker | `a_repeated_import_of_a_file_does_not_hide_a_restored_snapshot` |
 | An unready standby with a full cache kept no replica, so the primary's disk loss lost the witness | The fix of bug 313 refused it | That part is undone | `unknown_role_keeps_a_replica_*` |
 | An unready standby exceeded `disk_cache_mib` by its final replicas | Nothing was evicted while the role was unknown | A replica that the process has admitted beyond the cap is removed once it is final. An archive would fetch it again, like a refused body. Those that a restart interrupts stay until readiness | `unknown_role_keeps_a_replica_*` |
@@ -14,5 +14,4 @@
 
 | Symptom | Cause | Test |
 |---|---|---|
-| One node with two scheduled keys makes a schedule-only sentry refuse an honest producer early. 0.5.0 did not | `advance_height` takes any second key as proof. A jump should also need a period without progress | None yet |
 | Followers could not read a witness that only private nodes held (one load run) | Not isolated | None |

@@ -3,7 +3,7 @@
 
 use std::fs::{File, Permissions};
 use std::io;
-use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown, lchown};
 use std::path::Path;
 
 use rustix::fs::{XattrFlags, fgetxattr, fremovexattr, fsetxattr};
@@ -32,6 +32,21 @@ pub(crate) fn create_inheriting_directory(path: &Path) -> io::Result<()> {
         inherit_access(open_shared(get_parent_directory(path)), &File::open(path)?, 0o2777);
     }
     Ok(())
+}
+
+/// In a sticky directory, only its owner can replace `path`. If that is root, this gives the file to
+/// the first other owner of `template_paths`.
+pub(crate) fn inherit_owner_in_sticky_directory(path: &Path, template_paths: &[&Path]) {
+    let is_sticky = (get_parent_directory(path).metadata())
+        .is_ok_and(|it| it.uid() == 0 && it.mode() & libc::S_ISVTX != 0);
+    let mut templates = template_paths.iter().filter_map(|it| it.metadata().ok());
+    if is_sticky
+        && path.symlink_metadata().is_ok_and(|it| it.uid() == 0 && it.nlink() == 1)
+        && let Some(template) = templates.find(|it| it.uid() != 0)
+    {
+        // A container's root may lack the right.
+        _ = lchown(path, Some(template.uid()), None);
+    }
 }
 
 /// Opens `path` if this is root, and another user can replace or write it. Any other user keeps its files.

@@ -85,6 +85,13 @@ impl CommitmentStore {
         self.catch_up.recovery.has_credible_records
     }
 
+    /// Returns a height that the chain had reached at the start, or at the loss that this node recovers
+    /// from: that of the highest header then, or the first scheduled one. It is `None` without a schedule.
+    pub fn get_start_height(&self) -> Option<u64> {
+        let first_height = self.chain.get_schedule().get_turns().first()?.first_height;
+        self.catch_up.recovery.start_height.max(Some(first_height))
+    }
+
     /// Makes a banned `identity` count like a peer that has never replied.
     pub fn remove_votes(&mut self, identity: PublicKey) {
         self.catch_up.remove_votes(identity);

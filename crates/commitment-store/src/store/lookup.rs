@@ -241,7 +241,10 @@ impl CommitmentStore {
         }
         if let Some((hop_limit, peers)) = self.lookups.start_round(now, &key) {
             if let Some(lookup) = self.lookups.get_lookup_mut(&key) {
-                lookup.has_asked_all_peers = self.catch_up.is_ready();
+                lookup.has_asked_all_peers = match self.chain.is_finalized(key.height) {
+                    true => self.catch_up.may_recall_final_blocks(),
+                    false => self.catch_up.is_ready(),
+                };
             }
             let pin = self.table.get_entry(&key).and_then(|entry| entry.conflict.as_ref()?.pin);
             let request = LookupRequest {

@@ -63,6 +63,9 @@ pub(super) struct Summary {
     pub fenced_heights: HeightSet,
     pub peer_forced_heights: HeightSet,
     pub hop_limit: u8,
+    /// The store has lost its choices, and half of the voters are silent. Final heights have no votes,
+    /// so those of the first open height apply.
+    pub is_final_majority_awaited: bool,
 }
 
 impl CatchUp {
@@ -246,6 +249,11 @@ impl CatchUp {
 
     pub fn is_ready(&self) -> bool {
         self.is_ready
+    }
+
+    /// Returns true if the replies to a lookup may decide a final block.
+    pub fn may_recall_final_blocks(&self) -> bool {
+        self.is_ready && (self.is_forced || !self.summary.is_final_majority_awaited)
     }
 
     /// Returns true if enough peers have replied for some height, even if others are still awaited.
@@ -442,11 +450,12 @@ impl CatchUp {
         self.forced_heights =
             self.forced_heights.union(&confirmed).intersection(&self.unconfirmed_heights);
 
-        // Readiness confirms the final heights. They have no votes, so those of the next height apply.
-        let are_final_heights_delayed = !self.recovery.has_history
-            && chain.get_finalized_height().is_some()
-            && !old_heights.is_empty()
+        let is_final_majority_awaited = !self.recovery.has_history
             && find_heights(&tallies, Tally::is_majority_awaited).contains(first_open_height);
+        // Readiness confirms the final heights.
+        let are_final_heights_delayed = is_final_majority_awaited
+            && chain.get_finalized_height().is_some()
+            && !old_heights.is_empty();
         if !self.is_ready && self.is_confirmed(first_open_height) && !are_final_heights_delayed {
             let deferred =
                 find_heights(&tallies, |it| it.has_any(Count::Deferred)).difference(&quorum);
@@ -476,6 +485,7 @@ impl CatchUp {
             fenced_heights: find_heights(&tallies, |it| it.has_any(Count::Fenced)),
             peer_forced_heights,
             hop_limit: self.compute_hop_limit(chain, &tallies),
+            is_final_majority_awaited,
         };
         confirmed
     }

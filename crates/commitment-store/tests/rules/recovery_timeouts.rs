@@ -176,17 +176,26 @@ fn finality_does_not_end_the_wait_for_a_majority_after_a_loss() {
     }
 }
 
-/// An expected failure: only a header makes a height old.
 #[test]
-#[should_panic(expected = "the node is ready")]
 fn finality_without_a_header_starts_the_wait_for_a_majority_after_a_loss() {
-    let mut network = Network::configure(3, &[(0, 1), (0, 2)]).start();
+    let (mut network, conflict) =
+        (Network::configure(3, &[(0, 1), (0, 2)]), sign_conflict(OLD_HEIGHT));
+    network.hosts[2].disk.commitments.insert((&conflict.commitment).into(), *conflict);
+    let mut network = network.start();
     network.hosts[1].is_paused = true;
     network.crash_node(0);
     network.wipe_node(0);
+    network.call_store(2, |store, now| store.set_finalized_height(now, OLD_HEIGHT));
     network.start_node(0);
     network.update_schedule(0, &build_update(1, 1, 1_000_000, PRODUCER));
     network.call_store(0, |store, now| store.set_finalized_height(now, OLD_HEIGHT));
-    network.advance_time(10_000);
-    assert!(!network.is_ready(0), "the node is ready");
+    network.advance_time(2000);
+    network.enable_lookups();
+    network.add_header(0, &conflict);
+    let accepted_s = (2..60).find(|_| {
+        network.call_store(0, |store, now| store.demand_old_commitment(now, get_block(&conflict)));
+        network.advance_time(1000);
+        network.is_accepted(0, &conflict)
+    });
+    assert!(matches!(accepted_s, Some(29..45)), "accepted_s is {accepted_s:?}");
 }

@@ -160,6 +160,11 @@ impl<S: ChunkScheme> Node<S> {
         self.store.set_has_credible_records(has_credible_records);
     }
 
+    /// See [`CommitmentStore::get_start_height`].
+    pub fn get_start_height(&self) -> Option<u64> {
+        self.store.get_start_height()
+    }
+
     pub fn has_credible_records(&self) -> bool {
         self.store.has_credible_records()
     }

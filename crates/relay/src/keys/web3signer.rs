@@ -30,7 +30,7 @@ use sha3::{Digest, Keccak256};
 use tower::util::ServiceFn;
 use tracing::{info, warn};
 use witness_commitment::{
-    Announcement, ChainId, Commitment, PublicKey, Signature, VerifiedAnnouncement,
+    Announcement, ChainId, Commitment, Hash, PublicKey, Signature, VerifiedAnnouncement,
 };
 
 use crate::address::resolve_name;
@@ -40,6 +40,10 @@ use crate::files::{get_parent_directory, parse_toml, read_text};
 pub(super) const TABLE_HEADER: &str = "[web3signer]";
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// One probe in this many also requests a signature, as does the first, and the first after a failure.
+const SIGNING_PROBE_DIVISOR: u64 = 60;
+/// The chain of a probe's commitment. That is always the same, so it is no part of any equivocation.
+const PROBE_CHAIN_ID: &str = "witness-relay-signer-probe";
 /// For each call. A relay waits 3 s for its signer, and so learns the cause.
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// It is divided among the addresses of the server's name, so that a call reaches each of them.
@@ -106,13 +110,16 @@ impl Web3Signer {
         self.last_error.lock().clone()
     }
 
-    /// Checks that the server has the key, and so keeps a connection open, for as long as the runtime runs.
+    /// Checks that the server has the key and can sign, and so keeps a connection open, for as long as the runtime runs.
     /// It also repeats a failed signature, which is on record, because no publish may follow it.
     pub(crate) async fn probe_server(self: Arc<Self>) {
-        loop {
+        for probe_index in 0_u64.. {
             let result = self.fetch_identifier().await;
+            let is_signature_due =
+                probe_index.is_multiple_of(SIGNING_PROBE_DIVISOR) || self.get_error().is_some();
             let failed_request = self.failed_request.lock().clone();
-            match (result, failed_request) {
+            let request = failed_request.or_else(|| is_signature_due.then(|| self.build_probe()));
+            match (result, request) {
                 (Ok(_), Some((commitment, chain_id))) => {
                     _ = self.sign_commitment(commitment, &chain_id).await;
                 }
@@ -120,6 +127,17 @@ impl Web3Signer {
             }
             tokio::time::sleep(PROBE_INTERVAL).await;
         }
+    }
+
+    fn build_probe(&self) -> (Commitment, ChainId) {
+        let commitment = Commitment {
+            height: 0,
+            block_hash: Hash([0; 32]),
+            witness_len: 0,
+            witness_root: Hash([0; 32]),
+            producer: self.address,
+        };
+        (commitment, PROBE_CHAIN_ID.parse().expect("its length is valid"))
     }
 
     fn set_error(&self, error: Option<String>) {

@@ -42,7 +42,8 @@ fn start_record_refresh(records: &SigningRecords) {
 /// Tells catch-up whether it may rely on the signing records, which `key import` replaces without a restart.
 pub(crate) async fn track_record_credibility(relay: Arc<crate::state::RelayState>) {
     loop {
-        let is_credible = relay.signers.has_credible_records();
+        let start_height = relay.engine.query_node(|node| node.get_start_height());
+        let is_credible = relay.signers.has_credible_records_at(start_height.unwrap_or(u64::MAX));
         if relay.engine.query_node(|node| node.has_credible_records()) != is_credible {
             (relay.engine).call_engine(|engine, _| {
                 engine.get_node_mut().set_has_credible_records(is_credible)
@@ -139,9 +140,14 @@ impl Signers {
         flush_records(&self.records).await;
     }
 
-    /// A signer process does not report how its records were imported, so they are not credible.
+    /// Returns true if the records are credible whatever the chain's height.
     pub(crate) fn has_credible_records(&self) -> bool {
-        self.client.is_none() && self.records.values().all(|record| record.is_credible())
+        self.has_credible_records_at(u64::MAX)
+    }
+
+    /// A signer process does not report how its records were imported, so they are not credible.
+    fn has_credible_records_at(&self, start_height: u64) -> bool {
+        self.client.is_none() && self.records.values().all(|it| it.is_credible(start_height))
     }
 
     pub(crate) fn list_producers(&self) -> Vec<PublicKey> {

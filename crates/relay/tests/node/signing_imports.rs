@@ -258,15 +258,17 @@ async fn an_import_elsewhere_ends_an_unfinished_first_start() {
 }
 
 #[tokio::test]
-async fn a_record_from_minimum_height_0_stays_marked_through_moves_and_file_imports() {
-    let is_marked = |path: &Path| fs::read_to_string(path).unwrap().contains("declared_unused");
+async fn a_record_from_a_minimum_height_stays_marked_through_moves_and_file_imports() {
+    let is_marked = |path: &Path| fs::read_to_string(path).unwrap().contains("declared");
     let [first, second, third] = [(); 3].map(|()| create_with_bare_key());
     run_command(&first, "key import --min-height 0").unwrap();
     import_record(&second, &export_record(&first, "first.json")).unwrap();
     assert!(is_marked(&export_record(&second, "second.json")));
 
     run_command(&first, "key import --min-height 1").unwrap();
-    let path = export_record(&first, "unmarked.json");
+    assert!(is_marked(&export_record(&first, "again.json")));
+    let generated = Network::create(1).nodes.remove(0);
+    let path = export_record(&generated, "unmarked.json");
     assert!(!is_marked(&path));
     run_command(&third, &format!("key import {} --min-height 0", path.display())).unwrap();
     assert!(is_marked(&export_record(&third, "third.json")));

@@ -1,9 +1,10 @@
 //! A node that has lost a choice or a signature, while every peer that holds it is silent.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use base64ct::{Base64UrlUnpadded, Encoding};
 use futures_util::future::join_all;
 use rustix::process::Signal;
 use witness_client::types::PostedHeader;
@@ -36,11 +37,15 @@ pub fn generate_unique_block() -> Block {
 
 /// Has the effect of a reboot on the key that has last signed `block`, from [`generate_unique_block`].
 pub fn remove_boot_marker(block: &Block) {
-    let root = block.sign(&get_producer_key()).0.commitment.witness_root.to_string();
+    let root = block.sign(&get_producer_key()).0.commitment.witness_root.0;
     let mut paths = list_files(Path::new("/dev/shm"));
+    let has_root = |target: PathBuf| {
+        let content = Base64UrlUnpadded::decode_vec(&target.to_string_lossy());
+        content.is_ok_and(|content| content.windows(root.len()).any(|it| it == root))
+    };
     paths.retain(|path| {
         path.to_string_lossy().starts_with("/dev/shm/witness-relay-")
-            && fs::read_to_string(path).is_ok_and(|content| content.contains(&root))
+            && fs::read_link(path).is_ok_and(has_root)
     });
     assert_eq!(paths.len(), 1, "paths is {paths:?}");
     fs::remove_file(&paths[0]).unwrap();
@@ -83,6 +88,27 @@ async fn key_signs_no_block_again_after_an_import_with_too_low_a_height() {
     replace_with_empty_record(&node);
     node.start_ready().await;
     let (status, ..) = try_publish(&node, &block.with_other_witness()).await;
+    assert_ne!(status, 200, "the key has signed a second witness");
+}
+
+/// An expected failure: the inputs equal those of a pause. The paused process is the memory snapshot,
+/// and the test signs what the machine had signed after it.
+#[tokio::test]
+#[should_panic(expected = "the key has signed a second witness")]
+async fn resumed_memory_snapshot_signs_no_block_again() {
+    let (mut network, block) = (Network::create(3), Block::generate(1, 10));
+    (0..2).for_each(|node| network.link_nodes(node, node + 1));
+    let successor = TestPeer::create_admitted(&mut network[2]);
+    network.start_all().await;
+    network[1].kill().await;
+    network[0].send_signal(Signal::STOP);
+    let (announcement, chunks) = block.sign(&get_producer_key());
+    let mut connection = successor.join_node(&network[2]).await;
+    connection.send_announcement(&announcement).await;
+    connection.serve_chunks(&announcement, chunks.iter().map(|it| it.to_raw()).collect()).await;
+    network[2].assert_delivers(&block).await;
+    network[0].send_signal(Signal::CONT);
+    let (status, ..) = try_publish(&network[0], &block.with_other_witness()).await;
     assert_ne!(status, 200, "the key has signed a second witness");
 }
 
@@ -132,38 +158,51 @@ async fn wiped_node_delivers_no_second_witness_that_most_of_its_peers_have_misse
 
 #[tokio::test]
 async fn restored_network_continues_while_one_node_is_down() {
-    join_all([false, true].map(assert_restored_network_continues)).await;
+    join_all([None, Some(2)].map(async |min_height| {
+        let (network, block) = (restore_network(min_height).await, Block::generate(2, 10));
+        let is_ready = async || network[0].client.check_readiness().await.is_ok();
+        wait_until("the key can sign", is_ready).await;
+        network[0].publish_witness(&block).await.unwrap();
+        join_all(network.nodes[..5].iter().map(|node| node.assert_delivers(&block))).await;
+    }))
+    .await;
 }
 
-/// With `is_record_lost`, the operator replaces the signing record while the relay runs.
-async fn assert_restored_network_continues(is_record_lost: bool) {
-    let (mut network, block) = (Network::create_managed(6, &["eu"]), Block::generate(1, 10));
+#[tokio::test]
+async fn restored_network_signs_nothing_after_an_import_that_closes_no_scheduled_height() {
+    let first_height = build_schedule().turns[0].first_height;
+    let network = restore_network(Some(first_height)).await;
+    tokio::time::sleep(Duration::from_secs(20)).await;
+    assert_eq!(try_publish(&network[0], &Block::generate(first_height.max(1), 10)).await.0, 503);
+}
+
+/// Five of six relays restart without their stores. With `min_height`, the operator replaces the
+/// signing record while the relay runs.
+async fn restore_network(min_height: Option<u64>) -> Network {
+    let mut network = Network::create_managed(6, &["eu"]);
     network.start_all().await;
     for node in &mut network.nodes {
         node.stop().await;
         fs::remove_dir_all(node.get_data_directory()).unwrap();
     }
     let running = &mut network.nodes[..5];
-    if is_record_lost {
+    if min_height.is_some() {
         remove_records(&running[0].directory);
     }
     for node in running.iter_mut() {
         node.start().await;
         node.client.put_schedule(&build_schedule()).await.unwrap();
     }
-    if is_record_lost {
-        run_command(&running[0], "key import --min-height 1").unwrap();
+    if let Some(min_height) = min_height {
+        run_command(&running[0], &format!("key import --min-height {min_height}")).unwrap();
     }
-    wait_until("the key can sign", async || running[0].client.check_readiness().await.is_ok())
-        .await;
-    running[0].publish_witness(&block).await.unwrap();
-    join_all(running.iter().map(|node| node.assert_delivers(&block))).await;
+    network
 }
 
 /// Five of six relays restart without their stores, and the signer with a record from `min_height`.
 /// Returns whether the key signs within 20 s.
 async fn signs_in_restored_network_with_signer(min_height: u64) -> bool {
-    let (mut network, block) = (Network::create_managed(6, &["eu"]), Block::generate(1, 10));
+    let (mut network, block) = (Network::create_managed(6, &["eu"]), Block::generate(2, 10));
     let mut signer = TestSigner::create(&mut network, 1);
     signer.restart().await;
     network.start_all().await;
@@ -192,5 +231,5 @@ async fn restored_network_signs_nothing_with_a_signer_whose_record_is_declared_u
 #[tokio::test]
 #[should_panic(expected = "the key signs nothing")]
 async fn restored_network_continues_with_a_signer_while_one_node_is_down() {
-    assert!(signs_in_restored_network_with_signer(1).await, "the key signs nothing");
+    assert!(signs_in_restored_network_with_signer(2).await, "the key signs nothing");
 }

@@ -2,15 +2,17 @@
 //!
 //! A snapshot of a volume, or a backup that is written into the same files, restores a record with all
 //! evidence beside it. It does not restore this marker. Without a marker, a record counts as current.
+//!
+//! The marker is the target of a symbolic link, so that it can be written while its file system is full.
 
-use std::fs::{self, File};
-use std::io;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
-use serde::{Deserialize, Serialize};
+use base64ct::{Base64UrlUnpadded, Encoding};
 use tracing::warn;
+use witness_commitment::{Commitment, Hash, PublicKey};
 use witness_protocol::BlockId;
 
 use super::paths::RecordPaths;
@@ -18,10 +20,7 @@ use super::state::{Entry, SignedState};
 use crate::files::get_parent_directory;
 
 const MARKER_DIRECTORY: &str = "/dev/shm";
-/// Each content is padded to it, so that one write replaces the previous one.
-const MARKER_LEN: usize = 1024;
 
-#[derive(Serialize, Deserialize)]
 pub(super) struct Content {
     latest_entry: Entry,
     highest_height: u64,
@@ -31,6 +30,28 @@ impl Content {
     pub fn new(latest_entry: Entry, state: &SignedState) -> Self {
         let highest_height = state.entries.keys().next_back().map_or(0, |block| block.height);
         Self { latest_entry, highest_height }
+    }
+
+    /// Returns 119 characters. tmpfs needs a page for a link's target only from 128 on.
+    fn format_target(&self) -> String {
+        let Entry { commitment, is_repeat } = self.latest_entry;
+        let numbers = [commitment.height, commitment.witness_len, self.highest_height];
+        let hashes = [commitment.block_hash.0, commitment.witness_root.0];
+        let numbers = numbers.map(u64::to_le_bytes);
+        let bytes = [numbers.as_flattened(), hashes.as_flattened(), &[is_repeat.into()]].concat();
+        Base64UrlUnpadded::encode_string(&bytes)
+    }
+
+    fn parse_target(target: &str, producer: PublicKey) -> Option<Self> {
+        let bytes = Base64UrlUnpadded::decode_vec(target).ok()?;
+        let (numbers, rest) = bytes.split_at_checked(24)?;
+        let (&[height, witness_len, highest_height], []) = numbers.as_chunks() else { return None };
+        let (&[block_hash, witness_root], &[is_repeat]) = rest.as_chunks() else { return None };
+        let [height, witness_len, highest_height] =
+            [height, witness_len, highest_height].map(u64::from_le_bytes);
+        let (block_hash, witness_root) = (Hash(block_hash), Hash(witness_root));
+        let commitment = Commitment { height, block_hash, witness_len, witness_root, producer };
+        Some(Self { latest_entry: Entry { commitment, is_repeat: is_repeat != 0 }, highest_height })
     }
 }
 
@@ -46,24 +67,13 @@ impl RecordPaths {
             .join(format!("witness-relay-{:.32}", digest.finalize().to_hex()))
     }
 
-    /// Any user can create files in `MARKER_DIRECTORY`, so this fails for a file of another one.
-    fn open_boot_marker(&self, should_create: bool) -> io::Result<File> {
-        let file = (File::options().read(true).write(true).create(should_create).mode(0o600))
-            .custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK)
-            .open(self.get_boot_marker_path())?;
-        let owner = file.metadata()?.uid();
-        let is_trusted = owner == rustix::process::geteuid().as_raw()
-            || fs::metadata(&self.record).is_ok_and(|record| record.uid() == owner);
-        is_trusted.then_some(file).ok_or_else(|| io::Error::other(format!("its owner is {owner}")))
-    }
-
     /// Call it after `latest_entry` is durable in the record, and before its signature. Without
-    /// `content`, it only allocates the marker's memory. Returns a warning if it fails.
-    pub fn write_boot_marker(&self, content: Option<Content>) -> Option<String> {
-        let content = serde_json::to_string(&content).expect("a marker is JSON");
-        let content = format!("{content:MARKER_LEN$}");
+    /// `content`, it only tests that a marker can be written. Returns a warning if it fails.
+    pub fn write_boot_marker(&self, content: Option<&Content>) -> Option<String> {
+        let target = content.map_or("unsigned".to_owned(), Content::format_target);
+        let link = tempfile::Builder::new().make_in(MARKER_DIRECTORY, |it| symlink(&target, it));
         let result =
-            self.open_boot_marker(true).and_then(|it| it.write_all_at(content.as_bytes(), 0));
+            link.and_then(|it| it.persist(self.get_boot_marker_path()).map_err(io::Error::from));
         result.err().map(|error| {
             format!(
                 "cannot write {}: {error}: a restored snapshot of the signing record {} would sign again",
@@ -77,11 +87,17 @@ impl RecordPaths {
     pub fn initialize_boot_marker(&self, state: &SignedState) -> Option<String> {
         let highest = state.entries.values().next_back().map(|entry| Content::new(*entry, state));
         let contents = highest.into_iter().chain(self.read_boot_marker());
-        self.write_boot_marker(contents.max_by_key(|content| content.highest_height))
+        self.write_boot_marker(contents.max_by_key(|content| content.highest_height).as_ref())
     }
 
+    /// Any user can create links in `MARKER_DIRECTORY`, so this ignores that of another one.
     fn read_boot_marker(&self) -> Option<Content> {
-        serde_json::from_reader(io::BufReader::new(self.open_boot_marker(false).ok()?)).ok()
+        let path = self.get_boot_marker_path();
+        let owner = path.symlink_metadata().ok()?.uid();
+        let is_trusted = owner == rustix::process::geteuid().as_raw()
+            || fs::metadata(&self.record).is_ok_and(|record| record.uid() == owner);
+        let target = fs::read_link(path).ok().filter(|_| is_trusted)?;
+        Content::parse_target(target.to_str()?, self.producer)
     }
 
     /// Returns the marker's content, if `state` would sign its block again.

@@ -8,6 +8,7 @@ use witness_commitment::PublicKey;
 use super::migration::{Migration, has_location};
 use super::paths::RecordPaths;
 use super::state::{ACTIVE_KEY, SignedState, format_header_key};
+use crate::file_access::inherit_owner_in_sticky_directory;
 use crate::files::{check_writable_directory, get_parent_directory, sync_parent_directory};
 use crate::storage::database::{Database, Rows, check_lock_file, get_lock_path, inspect_file};
 use crate::unused_marker::UnusedMarker;
@@ -78,6 +79,14 @@ impl RecordPaths {
             (_, RecordStatus::Damaged(error)) => format!("is unusable ({error})"),
         };
         Ok(Plan::Refuse(self.describe_missing_record(&cause)))
+    }
+
+    /// Call it after a command has written the record, which may have run as root.
+    pub fn share_sticky_record(&self) {
+        let templates = [&self.key_file, get_parent_directory(&self.key_file)];
+        for path in [self.record.clone(), get_lock_path(&self.record)] {
+            inherit_owner_in_sticky_directory(&path, &templates);
+        }
     }
 
     fn get_unused_marker(&self) -> UnusedMarker {

@@ -20,9 +20,9 @@ pub struct Interchange {
     pub(super) export_count: u64,
     /// The file has activated a record, so the key may have signed more since.
     pub(super) imported: bool,
-    /// The record has signed no new block since `key import --min-height 0`.
+    /// The record has signed no new block since `key import --min-height`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(super) declared_unused: bool,
+    pub(super) declared: bool,
     min_height: u64,
     #[serde(deserialize_with = "Option::deserialize")]
     pruned_height: Option<u64>,
@@ -57,7 +57,7 @@ impl Interchange {
             producer: state.producer,
             export_count,
             imported: false,
-            declared_unused: state.header.is_declared_unused,
+            declared: state.header.is_declared,
             min_height,
             pruned_height,
             signed_blocks: signed_blocks.collect(),

@@ -156,9 +156,11 @@ impl SigningRecord {
         self.read_state(|state| state.may_have_signed(block) || is_pending()).unwrap_or(true)
     }
 
-    /// Returns false without a record, or if it rests only on the statement that the key has never signed.
-    pub(crate) fn is_credible(&self) -> bool {
-        self.read_state(|state| !state.header.is_declared_unused).unwrap_or(false)
+    /// Returns false without a record, or if it rests on a `min_height` of at most `start_height`. The
+    /// chain had reached that height, so such a statement is the likeliest wrong one after a loss.
+    pub(crate) fn is_credible(&self, start_height: u64) -> bool {
+        self.read_state(|state| !state.header.is_declared || state.is_closed(start_height))
+            .unwrap_or(false)
     }
 
     /// See [`SignedState::find_unrecorded_block`].
@@ -270,7 +272,7 @@ impl SigningRecord {
                 state.apply_update(update);
                 Content::new(Entry { commitment, is_repeat }, state)
             };
-            self.set_boot_marker_error(self.paths.write_boot_marker(Some(content)));
+            self.set_boot_marker_error(self.paths.write_boot_marker(Some(&content)));
         }
         Ok(())
     }

@@ -148,18 +148,19 @@ fn refresh_that_hangs_is_reported_and_a_waiting_block_counts_as_signed() {
 }
 
 #[test]
-fn record_that_is_declared_unused_becomes_credible_only_by_a_first_signature() {
+fn declared_record_is_credible_only_above_the_start_height_or_after_a_first_signature() {
     let directory = tempfile::tempdir().unwrap();
     drop(open_record(directory.path(), "a"));
-    // The second import keeps the entries, as one over a restored backup does.
-    for height in [1, 3] {
-        build_config(directory.path(), "a").import_record(None, None, Some(0)).unwrap();
+    // Each further import keeps the entries, as one over a restored backup does.
+    for (min_height, height) in [(0, 1), (0, 3), (1, 5), (7, 7)] {
+        build_config(directory.path(), "a").import_record(None, None, Some(min_height)).unwrap();
         let record = open_record(directory.path(), "a");
         record.record_commitment(build_commitment(height, 1), None, true).unwrap();
-        assert!(!record.is_credible(), "height is {height}");
+        assert!(!record.is_credible(min_height), "min_height is {min_height}");
+        assert!(min_height.checked_sub(1).is_none_or(|it| record.is_credible(it)));
         record.record_commitment(build_commitment(height + 1, 1), None, false).unwrap();
         drop(record);
-        assert!(open_record(directory.path(), "a").is_credible(), "height is {height}");
+        assert!(open_record(directory.path(), "a").is_credible(u64::MAX), "height is {height}");
     }
 }
 
@@ -192,7 +193,7 @@ fn failed_boot_marker_is_a_warning_and_the_next_start_writes_it() {
     let directory = tempfile::tempdir().unwrap();
     assert_snapshot_is_recognized(&build_config(directory.path(), "a"), |record| {
         let path = record.paths.get_boot_marker_path();
-        // The start has reserved it.
+        // The start has written it.
         std::fs::remove_file(&path).unwrap();
         std::fs::create_dir(&path).unwrap();
         record.record_commitment(build_commitment(5, 1), None, false).unwrap();

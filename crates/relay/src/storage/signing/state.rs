@@ -29,10 +29,10 @@ pub(super) struct Header {
     pub pruned_height: Option<u64>,
     /// The number of exports that have led to this record. It tells a later export from an earlier one.
     pub export_count: u64,
-    /// The latest import had no file and a `min_height` of 0, which is the likeliest wrong one after a loss.
+    /// The latest import had a `min_height`, so the record rests on the operator's statement.
     /// Only a first signature clears it, because that has then passed a complete catch-up.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_declared_unused: bool,
+    pub is_declared: bool,
 }
 
 impl Header {
@@ -133,8 +133,8 @@ impl SignedState {
             .collect();
         let pruned_height =
             self.header.pruned_height.max(pruned_blocks.last().map(|block| block.height));
-        let is_declared_unused = self.header.is_declared_unused && entry.is_repeat;
-        let header = Header { pruned_height, is_declared_unused, ..self.header };
+        let is_declared = self.header.is_declared && entry.is_repeat;
+        let header = Header { pruned_height, is_declared, ..self.header };
         Update { entry, header, pruned_blocks }
     }
 

@@ -67,6 +67,7 @@ impl KeyConfig {
             .and_then(|output| sync_parent_directory(file).map(|()| output))
             .with_context(describe_failure)?;
         record_file.store_state(&state, false).with_context(|| paths.describe_failure())?;
+        paths.share_sticky_record();
         interchange.imported = false;
         write_interchange(&mut output, &interchange).with_context(describe_failure)?;
         Ok(summarize_record(paths.record, &state))
@@ -121,13 +122,9 @@ fn import_state(
     if !is_active {
         state.merge_state(Migration::search_records(paths).0.retire_other_files()?);
     }
-    let is_declared_unused = match min_height {
-        Some(min_height) => min_height == 0,
-        None => {
-            let is_file_marked = imported.as_ref().is_some_and(|(_, it)| it.declared_unused);
-            is_file_marked || (is_active && state.header.is_declared_unused)
-        }
-    };
+    let is_declared = min_height.is_some()
+        || imported.as_ref().is_some_and(|(_, it)| it.declared)
+        || (is_active && state.header.is_declared);
     match imported {
         Some((path, mut interchange)) => {
             state.merge_state(interchange.build_state());
@@ -148,11 +145,12 @@ fn import_state(
         }
         None => state.header.min_height = min_height.context("pass a file or --min-height")?,
     }
-    state.header.is_declared_unused = is_declared_unused;
+    state.header.is_declared = is_declared;
     if let RecordStatus::Damaged(_) = status {
         record_file.database.quarantine_file().with_context(|| paths.describe_failure())?;
     }
     record_file.store_state(&state, true).with_context(|| paths.describe_failure())?;
+    paths.share_sticky_record();
     paths.override_boot_marker(&state);
     Ok(state)
 }
