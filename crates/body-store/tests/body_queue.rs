@@ -703,3 +703,22 @@ fn archive_keeps_the_intact_one_of_two_files_of_a_body() {
         store.assert_serves(&body);
     }
 }
+
+/// An expected failure: without its marker and a roster, nothing tells an archive from a cache.
+#[test]
+#[should_panic(expected = "a full disk would evict a witness of the archive")]
+fn archive_without_its_marker_and_roster_evicts_nothing_for_a_full_disk() {
+    let root = tempfile::tempdir().unwrap();
+    let store = Store::open_as(root.path(), Role::Archive, LIMITS);
+    store.store_cached_body(&Body::build(1, OTHER_KEY));
+    let directory = store.directory.clone();
+    drop(store);
+    let count_evictable_files = |role| list_evictable_files(&directory, role, None).len();
+    assert_eq!(count_evictable_files(Role::Unknown), 0);
+    fs::remove_file(directory.join("archive")).unwrap();
+    assert_eq!(count_evictable_files(Role::Archive), 0);
+    assert!(
+        count_evictable_files(Role::Unknown) == 0,
+        "a full disk would evict a witness of the archive"
+    );
+}

@@ -118,8 +118,12 @@ pub enum StoreRecord {
     SurveyedHeights(Vec<RangeInclusive<u64>>),
     /// Covers the final heights at which the node may never have heard of the chain's block.
     MissedHeights(Vec<RangeInclusive<u64>>),
-    /// A turn that has left an archive's view. At each height, the highest `epoch` and version apply.
+    /// A final turn that has left the view. At each height, the highest `epoch` and version apply.
     FinalTurn {
+        epoch: u64,
+        turn: VersionedTurn,
+    },
+    RemoveFinalTurn {
         epoch: u64,
         turn: VersionedTurn,
     },
@@ -221,6 +225,9 @@ impl Restored {
             StoreRecord::SurveyedHeights(heights) => self.surveyed_heights = heights,
             StoreRecord::MissedHeights(heights) => self.missed_heights = heights,
             StoreRecord::FinalTurn { epoch, turn } => self.final_turns.push((epoch, turn)),
+            StoreRecord::RemoveFinalTurn { epoch, turn } => {
+                self.final_turns.retain(|it| *it != (epoch, turn))
+            }
             StoreRecord::CaughtUp | StoreRecord::CaughtUpFromEmpty => {
                 (self.has_caught_up, self.has_lost_data, self.recovery_progress) =
                     (true, false, None);

@@ -15,8 +15,9 @@ pub struct PendingUpdate {
     pub id: u64,
     pub epoch: u64,
     pub finalized_height: Option<u64>,
-    /// None of them corrects a header, so a stored header of the same block is equal or later.
-    pub headers: Vec<PostedHeader>,
+    /// Its [`Record::StagedHeaders`]. The first commit has each of those that corrects a header, so a stored
+    /// header of the same block is equal or later.
+    pub staged_ids: Vec<u64>,
 }
 
 /// One durable write. [`StoredState::apply_record`] defines its effect.
@@ -37,7 +38,12 @@ pub enum Record {
         was_final: bool,
     },
     PendingUpdate(PendingUpdate),
-    /// Removes the [`PendingUpdate`] with this ID.
+    /// A part of the headers of a chain update that may follow. Only a [`PendingUpdate`] gives it an effect.
+    StagedHeaders {
+        id: u64,
+        headers: Vec<PostedHeader>,
+    },
+    /// Removes the `PendingUpdate` or the `StagedHeaders` with this ID.
     RemovePendingUpdate(u64),
     /// Answer a `StoreRecord::Commitment` with `Event::CommitmentPersisted`.
     #[serde(untagged)]
@@ -66,6 +72,7 @@ pub struct StoredState {
     pub earlier_ids: BTreeMap<CommitmentId, bool>,
     /// By ID. The host passes them to [`Node::resume_update`](crate::Node::resume_update).
     pub pending_updates: BTreeMap<u64, PendingUpdate>,
+    pub staged_headers: BTreeMap<u64, Vec<PostedHeader>>,
     /// The bodies in the disk cache. No record changes this field.
     pub bodies: BTreeSet<CommitmentId>,
 }
@@ -80,16 +87,24 @@ impl StoredState {
                 self.earlier_ids.insert(commitment.compute_id(), was_final);
             }
             Record::PendingUpdate(update) => _ = self.pending_updates.insert(update.id, update),
-            Record::RemovePendingUpdate(id) => _ = self.pending_updates.remove(&id),
+            Record::StagedHeaders { id, headers } => _ = self.staged_headers.insert(id, headers),
+            Record::RemovePendingUpdate(id) => {
+                self.pending_updates.remove(&id);
+                self.staged_headers.remove(&id);
+            }
             Record::Store(record) => self.store.apply_record(record),
         }
     }
 
-    /// Moves the headers of the `pending_updates` into the store, and returns those that have changed it.
+    /// Moves the `staged_headers` of the `pending_updates` into the store, and discards the others. Returns
+    /// those that have changed the store.
     pub fn restore_pending_headers(&mut self) -> Vec<PostedHeader> {
-        let mut changed_headers = Vec::new();
-        for update in self.pending_updates.values_mut().filter(|it| it.epoch == self.store.epoch) {
-            for header in std::mem::take(&mut update.headers) {
+        let (mut staged_headers, mut changed_headers) =
+            (std::mem::take(&mut self.staged_headers), Vec::new());
+        for update in self.pending_updates.values().filter(|it| it.epoch == self.store.epoch) {
+            for header in
+                update.staged_ids.iter().filter_map(|id| staged_headers.remove(id)).flatten()
+            {
                 let block = BlockId { height: header.height, block_hash: header.block_hash };
                 let stored = self.store.headers.get(&block);
                 if stored.is_none_or(|it| *it == header.get_header().into()) {

@@ -23,6 +23,7 @@ use witness_primitives::{PeerMap, Timestamp, TokenBucket};
 
 use crate::chain::Chain;
 use crate::evidence_log::EvidenceLog;
+use crate::final_turns::FinalTurns;
 use crate::height_set::HeightSet;
 use crate::lazy_announcement::LazyAnnouncement;
 use crate::limits::{
@@ -135,7 +136,7 @@ impl CommitmentStore {
                 },
                 2 * commitment_count_max,
             )
-            .with_restored(restored.headers, restored.final_turns.into_iter().collect()),
+            .with_restored(restored.headers, FinalTurns::from_records(restored.final_turns)),
             table,
             verification_budget: TokenBucket::default(),
             candidates: restored

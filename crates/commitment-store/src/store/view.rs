@@ -11,8 +11,13 @@ use crate::*;
 /// The result of a merge that has not been applied.
 struct MergedView {
     view: ChainView<Schedule>,
-    /// The turns that an archive keeps outside `view`, each with its epoch.
+    /// The final turns that the node keeps outside `view`, each with its epoch.
     final_turns: Vec<(u64, VersionedTurn)>,
+}
+
+fn compute_retained_height(finalized_height: Option<u64>) -> u64 {
+    let first_open_height = finalized_height.map_or(0, |height| height.saturating_add(1));
+    first_open_height.saturating_sub(limits::FINALIZED_HEIGHTS_RETAINED)
 }
 
 impl CommitmentStore {
@@ -54,7 +59,7 @@ impl CommitmentStore {
         self.merge_view(&update.with_turns(Schedule::try_from(update.turns.clone())?)).map(drop)
     }
 
-    /// Like [`Schedule::get_producer`], also for the turns that have left an archive's view.
+    /// Like [`Schedule::get_producer`], also for the turns that have left the view.
     pub fn get_producer(&self, height: u64) -> Option<PublicKey> {
         self.chain.get_producer(height)
     }
@@ -66,7 +71,8 @@ impl CommitmentStore {
         if !update.turns.get_turns().is_empty() {
             self.remove_old_turns(&mut view)?;
         }
-        if self.retention.is_archive && view.epoch != previous.epoch {
+        let first_height = self.find_first_needed_height(view.get_valid_finalized_height());
+        if view.epoch != previous.epoch {
             // A validator sends only its recent turns, and no rollback changes those below both finalities.
             let heights =
                 Heights::between(None, view.finalized_height.min(previous.finalized_height));
@@ -77,27 +83,53 @@ impl CommitmentStore {
                     ..*turn
                 })
             });
-            final_turns.extend(turns.map(|turn| (previous.epoch, turn)));
+            let is_omitted = |turn: &VersionedTurn| {
+                let heights = Heights::new(turn.first_height, turn.last_height);
+                let sent = HeightSet::from_turns(all_turns.get_turns_within(heights));
+                !HeightSet::from(heights).difference(&sent).is_empty()
+            };
+            final_turns.extend(turns.filter(is_omitted).map(|turn| (previous.epoch, turn)));
         }
-        if self.retention.is_archive && view.turns != all_turns {
+        if view.turns != all_turns {
             let turns = all_turns.get_turns().iter();
             let removed = turns.filter(|turn| view.turns.find_turn(turn.first_height).is_none());
-            final_turns.extend(removed.map(|turn| (view.epoch, *turn)));
+            let is_kept = |turn: &&VersionedTurn| {
+                self.retention.is_archive || Some(turn.last_height) <= view.finalized_height
+            };
+            final_turns.extend(removed.filter(is_kept).map(|turn| (view.epoch, *turn)));
         }
+        final_turns
+            .retain(|(_, turn)| self.retention.is_archive || turn.last_height >= first_height);
         Ok(MergedView { view, final_turns })
+    }
+
+    /// Returns the height below which a node that is no archive needs no turn.
+    fn find_first_needed_height(&self, finalized_height: Option<u64>) -> u64 {
+        // A recall needs the turn, for as long as the tombstones reach back.
+        let first_entry = self.table.list_entries(Heights::ALL.to_blocks()).next();
+        (compute_retained_height(finalized_height)
+            .saturating_sub(self.retention.get_count_max() as u64))
+        .min(first_entry.map_or(u64::MAX, |(key, _)| key.height))
+    }
+
+    /// Until it is ready, a newer roster may make the node an archive.
+    fn prune_final_turns(&mut self) {
+        if !self.retention.is_archive && self.catch_up.is_ready() {
+            let height =
+                self.find_first_needed_height(self.get_chain_view().get_valid_finalized_height());
+            for (epoch, turn) in self.chain.final_turns.remove_turns_below(height) {
+                self.persist_record(StoreRecord::RemoveFinalTurn { epoch, turn });
+            }
+        }
     }
 
     fn remove_old_turns(&self, view: &mut ChainView<Schedule>) -> Result<(), ScheduleError> {
         let finalized_height = view.get_valid_finalized_height();
         let list_entries = || self.table.list_entries(Heights::ALL.to_blocks());
-        // A recall needs the turn, for as long as the tombstones reach back.
-        let retained_height = (finalized_height.map_or(0, |height| height.saturating_add(1)))
-            .saturating_sub(limits::FINALIZED_HEIGHTS_RETAINED);
-        let is_archive = self.retention.is_archive;
-        view.turns.remove_turns_below(match is_archive {
-            true => retained_height.saturating_sub(limits::COMMITMENTS_MAX as u64),
-            false => (retained_height.saturating_sub(self.retention.get_count_max() as u64))
-                .min(list_entries().next().map_or(u64::MAX, |(key, _)| key.height)),
+        view.turns.remove_turns_below(match self.retention.is_archive {
+            true => compute_retained_height(finalized_height)
+                .saturating_sub(limits::COMMITMENTS_MAX as u64),
+            false => self.find_first_needed_height(finalized_height),
         });
         // A producer can sign ahead of its turn, so a commitment shows only that the chain has passed the
         // turns that are half of a full schedule before it.
@@ -109,7 +141,7 @@ impl CommitmentStore {
         let passed_height = passed_turn.map(|turn| turn.last_height).max(finalized_height);
         view.turns.remove_excess_turns(|turn| {
             let blocks = Heights::new(turn.first_height, turn.last_height).to_blocks();
-            (is_archive && Some(turn.last_height) <= finalized_height)
+            Some(turn.last_height) <= finalized_height
                 || (Some(turn.last_height) <= passed_height
                     && self.table.list_entries(blocks).next().is_none())
         })
@@ -170,6 +202,7 @@ impl CommitmentStore {
         self.handle_view_change(now, &previous.turns, previous.finalized_height);
         if view.finalized_height != previous.finalized_height {
             self.prune_finalized(now);
+            self.prune_final_turns();
         }
         if changed_heights.is_some() {
             self.admit_unscheduled(now);
@@ -183,7 +216,7 @@ impl CommitmentStore {
         let overridden = HeightSet::from_turns(&merged.list_overriding_turns(added_turns));
         let reassigned = HeightSet::from_turns(turns).difference(&overridden);
         let reassigned = reassigned.difference(&self.chain.find_matching_heights(turns));
-        match self.retention.is_archive {
+        match self.retention.is_archive || !self.chain.final_turns.is_empty() {
             true => reassigned,
             false => reassigned.intersection(&HeightSet::from_turns(merged.get_turns())),
         }

@@ -311,3 +311,50 @@ fn archive_keeps_more_final_commitments_with_bodies_than_the_limit() {
     assert_eq!(held_count, block_count / 2);
     assert!((COUNT_MAX / 2..=COUNT_MAX).contains(&(heights.len() - held_count)), "{heights:?}");
 }
+
+#[test]
+fn node_keeps_the_final_turns_of_its_commitments_beyond_a_full_schedule_and_a_rollback() {
+    let mut network = Network::configure_line(2).start();
+    let producer = sign_block(1).commitment.producer;
+    let update_chain =
+        |network: &mut Network, epoch, heights: std::ops::Range<u64>, finalized_height| {
+            let turns = heights.map(|height| VersionedTurn {
+                first_height: height,
+                last_height: height,
+                producer,
+                version: height + 1,
+            });
+            let view = ChainView {
+                turns: turns.collect(),
+                ..ChainView::from_finality(epoch, finalized_height)
+            };
+            network.call_store(0, |store, now| store.update_chain(now, &view)).unwrap();
+        };
+    let count_turns =
+        |network: &Network| (1..=10).filter_map(|it| network.get_store(0).get_producer(it)).count();
+    (1..=10).for_each(|height| network.publish_block(sign_block(height)));
+    let last_height = limits::SCHEDULE_TURNS_MAX as u64 + 5;
+    let set_bodies_held = |network: &mut Network, is_held| {
+        for id in (1..=10).map(|height| sign_block(height).commitment.compute_id()) {
+            network.call_store(0, |store, _| store.set_body_held(id, is_held));
+        }
+    };
+    set_bodies_held(&mut network, true);
+    update_chain(&mut network, 0, 1..last_height + 1, last_height);
+    assert_eq!(network.get_store(0).get_schedule().get_producer(5), None);
+    assert_eq!(count_turns(&network), 10);
+    update_chain(&mut network, 1, last_height - 1..last_height + 1, last_height - 1);
+    assert_eq!(count_turns(&network), 10);
+    network.advance_time(100);
+    network.restart_node(0);
+    assert_eq!(count_turns(&network), 10);
+
+    set_bodies_held(&mut network, false);
+    for height in [1_000_000, 1_000_001] {
+        network.advance_time(5000);
+        update_chain(&mut network, 1, height..height + 1, height);
+    }
+    network.advance_time(100);
+    network.restart_node(0);
+    assert_eq!(count_turns(&network), 0);
+}

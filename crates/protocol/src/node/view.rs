@@ -43,7 +43,7 @@ impl<S: ChunkScheme> Node<S> {
         self.store.check_chain_update(update)
     }
 
-    /// Returns the scheduled producer, also in the turns that have left an archive's view.
+    /// Returns the scheduled producer, also in the turns that have left the view.
     pub fn get_producer(&self, height: u64) -> Option<witness_commitment::PublicKey> {
         self.store.get_producer(height)
     }
@@ -71,13 +71,17 @@ impl<S: ChunkScheme> Node<S> {
         Ok(overriding_turns)
     }
 
+    /// Returns true if a post of `header` would write no record.
+    pub fn has_header_record(&self, header: &PostedHeader) -> bool {
+        self.store.has_header_record(header)
+    }
+
     /// Records the rest of the chain update whose first step has just applied.
-    pub fn begin_pending_update(&mut self, mut update: PendingUpdate) {
-        update.headers.retain(|header| !self.store.has_header_record(header));
+    pub fn begin_pending_update(&mut self, update: PendingUpdate) {
         self.actions.push_back(Action::Persist(Record::PendingUpdate(update)));
     }
 
-    /// Call it when the [`PendingUpdate`] with this `id` has applied, or its epoch has ended.
+    /// Call it when a [`PendingUpdate`] has applied, with its ID and with each of its `staged_ids`.
     pub fn end_pending_update(&mut self, id: u64) {
         self.actions.push_back(Action::Persist(Record::RemovePendingUpdate(id)));
     }

@@ -468,3 +468,24 @@ fn restarted_peers_vote_for_a_height_whose_posted_header_has_a_commitment() {
     network.advance_time(10_000);
     assert_eq!(get_archive_missing_count(&network), Some(0));
 }
+
+/// An expected failure: P1 forbids a node to replace the side of an equivocation that it has accepted.
+#[test]
+#[should_panic(expected = "the archive lacks the chain's side")]
+fn archive_stores_the_final_side_of_an_equivocation_after_it_has_accepted_the_other() {
+    let stored = Block::new(PRODUCER, 1, KIB);
+    let (mut network, other) = (crash_archive_after(&stored), stored.build_conflict());
+    for node in 0..2 {
+        network.crash_node(node);
+        network.hosts[node].stored = StoredState::default();
+        store_block(&mut network, node, &other);
+    }
+    network.hosts.iter_mut().for_each(|it| it.stored.store.finalized_height = Some(1));
+    (0..3).for_each(|node| network.start_node(node));
+    let header = PostedHeader::new(other.get_header(), Some(other.get_commitment().witness_root));
+    network.call_node(2, |core, now| core.add_header(now, header));
+    network.advance_time(60_000);
+    let has_file = network.hosts[2].stored_bodies.contains_key(&other.get_commitment_id());
+    assert_eq!(get_archive_missing_count(&network), Some(usize::from(!has_file)));
+    assert!(has_file, "the archive lacks the chain's side");
+}

@@ -13,7 +13,7 @@ use tokio::sync::OwnedMutexGuard;
 use tokio::time::timeout;
 use witness_client::types::{ChainBody, ChainRequest, FinalizedBody, RosterResult, ScheduleBody};
 use witness_protocol::{
-    ChainView, PendingUpdate, PostedHeader, Roster, RosterError, ScheduleUpdate, Timestamp,
+    ChainView, PendingUpdate, PostedHeader, Record, Roster, RosterError, ScheduleUpdate, Timestamp,
     VersionedTurn,
 };
 
@@ -43,7 +43,57 @@ pub(super) struct EpochQuery {
     pub(super) epoch: u64,
 }
 
+/// The records of the headers of a long view, from which a start completes it. Dropping it removes them.
+struct StagedHeaders {
+    api: Arc<Api>,
+    ids: Vec<u64>,
+}
+
+impl Drop for StagedHeaders {
+    fn drop(&mut self) {
+        for id in &self.ids {
+            self.api.relay.records.queue_record(Record::RemovePendingUpdate(*id));
+        }
+    }
+}
+
 impl Api {
+    /// Queues the records of those `headers` that the store lacks, in commits that delay no live block.
+    /// Returns `None` if all of `headers` must apply in one step with their view.
+    async fn stage_headers(
+        self: &Arc<Self>,
+        epoch: u64,
+        headers: &[PostedHeader],
+    ) -> Option<StagedHeaders> {
+        let engine = &self.relay.engine;
+        // A higher epoch removes the headers that precede it.
+        if headers.len() <= HEADERS_PER_UPDATE
+            || engine.query_node(|node| node.get_chain_view().epoch) != epoch
+        {
+            return None;
+        }
+        let mut staged = StagedHeaders { api: self.clone(), ids: Vec::new() };
+        for batch in headers.chunks(HEADERS_PER_COMMIT) {
+            let mut headers = batch.to_vec();
+            engine.query_node(|node| headers.retain(|it| !node.has_header_record(it)));
+            if !headers.is_empty() {
+                if !staged.ids.is_empty() {
+                    self.try_sync_records().await;
+                }
+                let id = self.pending_headers.allocate_sequences(1);
+                staged.ids.push(id);
+                self.relay.records.queue_record(Record::StagedHeaders { id, headers });
+            }
+        }
+        Some(staged)
+    }
+
+    /// Returns true once the queued records are durable, and false while the disk fails or hangs.
+    async fn try_sync_records(&self) -> bool {
+        let is_writable = self.relay.records.get_error().is_none() && !self.has_stalled_write();
+        is_writable && matches!(timeout(STALL_DURATION_MIN, self.sync_records()).await, Ok(Ok(())))
+    }
+
     /// Merges `update` into the relay's view, and records the `rest` of its call in the same commit. Returns
     /// the turns that stay in force against it.
     fn merge_view(
@@ -77,14 +127,20 @@ impl Api {
         view_guard: OwnedMutexGuard<()>,
         mut update: ChainView,
         mut headers: Vec<PostedHeader>,
+        mut staged: Option<StagedHeaders>,
         may_raise_epoch: bool,
     ) -> Result<ChainBody, ApiError> {
         let finality = ChainView { roster_version: None, ..update.with_turns(Vec::new()) };
         let engine = &self.relay.engine;
         let mut later_headers = Vec::new();
-        // A higher epoch removes the headers that precede it, so it takes all in one hold of the core's lock.
+        let epoch_lock = &self.pending_headers.epoch_lock;
+        if may_raise_epoch && engine.query_node(|node| node.get_chain_view().epoch) < update.epoch {
+            // Earlier views must apply wholly. `view_guard` keeps further ones from beginning.
+            drop(epoch_lock.write().await);
+        }
+        let epoch_guard = epoch_lock.read().await;
         if engine.query_node(|node| node.get_chain_view().epoch) == update.epoch {
-            if headers.len() > HEADERS_PER_UPDATE {
+            if staged.is_some() {
                 let index =
                     engine.query_node(|node| headers.iter().rposition(|it| needs_view(node, it)));
                 let index = index.max(self.pending_headers.find_last_repeat(&headers));
@@ -101,18 +157,22 @@ impl Api {
             id,
             epoch: update.epoch,
             finalized_height: finality.finalized_height,
-            headers: later_headers.clone(),
+            staged_ids: staged.iter().flat_map(|it| it.ids.clone()).collect(),
         });
         let has_rest = rest.is_some();
         let not_applied = self.merge_view(&update, headers, may_raise_epoch, rest)?;
-        self.pending_headers.insert_headers(update.epoch, id, &later_headers);
+        self.pending_headers.insert_headers(id, &later_headers);
         drop(view_guard);
         if has_rest {
-            let result = self.complete_update(id, &later_headers, update, finality).await;
-            engine.update_node(|node, _| node.end_pending_update(id));
-            result?;
+            // A stop drops this task, and the next start then needs the records.
+            let mut ids = staged.as_mut().map_or(Vec::new(), |it| std::mem::take(&mut it.ids));
+            ids.push(id);
+            self.complete_update(id, &later_headers, update, finality).await?;
+            engine
+                .update_node(|node, _| ids.into_iter().for_each(|id| node.end_pending_update(id)));
         }
         let view = engine.query_node(|node| node.get_chain_view().clone());
+        drop(epoch_guard);
         self.sync_records().await?;
         Ok(ChainBody { view: view.into(), not_applied })
     }
@@ -129,8 +189,7 @@ impl Api {
             let sequence = first_sequence + index as u64;
             self.apply_pending_headers(node, now, headers[index].height, sequence)
         };
-        let result = self.run_header_batches(step.epoch, headers.len(), apply_header).await;
-        result.inspect_err(|_| self.pending_headers.discard_epoch(step.epoch))?;
+        self.run_header_batches(step.epoch, headers.len(), apply_header).await?;
         while step.finalized_height != finality.finalized_height {
             // The last step reports the error.
             _ = self.sync_records().await;
@@ -151,8 +210,10 @@ impl Api {
         headers: Vec<PostedHeader>,
         may_raise_epoch: bool,
     ) -> Result<ChainBody, ApiError> {
+        let staged = self.stage_headers(view.epoch, &headers).await;
         let guard = self.view_lock.clone().lock_owned().await;
-        let update = async move { self.update_chain(guard, view, headers, may_raise_epoch).await };
+        let update =
+            async move { self.update_chain(guard, view, headers, staged, may_raise_epoch).await };
         spawn_task(update).await.expect("an update of the chain view panicked")
     }
 
@@ -190,9 +251,7 @@ impl Api {
         if self.run_header_batches(epoch, headers.len(), apply_header).await? {
             return self.sync_records().await.map(|()| true);
         }
-        let is_writable = self.relay.records.get_error().is_none() && !self.has_stalled_write();
-        Ok(is_writable
-            && matches!(timeout(STALL_DURATION_MIN, self.sync_records()).await, Ok(Ok(()))))
+        Ok(self.try_sync_records().await)
     }
 
     /// Returns true if `header` is a correction.
@@ -210,9 +269,8 @@ impl Api {
         height: u64,
         last_sequence: u64,
     ) -> bool {
-        let epoch = node.get_chain_view().epoch;
         let mut has_correction = false;
-        for header in self.pending_headers.take_headers(epoch, height, last_sequence) {
+        for header in self.pending_headers.take_headers(height, last_sequence) {
             has_correction |= self.apply_header(node, now, header);
         }
         has_correction

@@ -21,7 +21,9 @@ use witness_commitment::{
 use witness_protocol::{BlockId, CommitmentKey};
 use witness_transport::{HandshakeError, HintKey, tls};
 
-use super::protocol::{Call, Reply, Request, build_tls, read_message, write_message};
+use super::protocol::{
+    Call, PRODUCERS_PER_REQUEST, Reply, Request, build_tls, read_message, write_message,
+};
 use crate::address::resolve_name;
 use crate::config::RemoteSignerConfig;
 use crate::panics::spawn_task;
@@ -111,7 +113,7 @@ impl SignerClient {
         let connection = self.idle_connections.lock().pop_front();
         let call =
             Call::QuerySigned { producer, height: block.height, block_hash: block.block_hash };
-        let result = match self.call_signer(connection, call, &mut false).await {
+        let result = match self.call_signer(connection, call, &[], &mut false).await {
             Ok(Reply::MayHaveSigned(may_have_signed)) => Ok(may_have_signed),
             reply => reply.and_then(|reply| Err(anyhow!("unexpected reply {reply:?}"))),
         };
@@ -127,7 +129,7 @@ impl SignerClient {
     ) -> Result<Option<BlockId>, SignError> {
         let connection = self.idle_connections.lock().pop_front();
         let call = Call::FindUnrecorded { producer, block, signed_blocks };
-        let result = match self.call_signer(connection, call, &mut false).await {
+        let result = match self.call_signer(connection, call, &[], &mut false).await {
             Ok(Reply::Unrecorded(unrecorded_block)) => Ok(unrecorded_block),
             reply => reply.and_then(|reply| Err(anyhow!("unexpected reply {reply:?}"))),
         };
@@ -162,7 +164,7 @@ impl SignerClient {
         let mut is_unanswered = false;
         let connection = self.idle_connections.lock().pop_back();
         let call = Call::Sign { commitment, finalized_height, is_repeat };
-        let reply = self.call_signer(connection, call, &mut is_unanswered).await;
+        let reply = self.call_signer(connection, call, &[], &mut is_unanswered).await;
         let mut blocks = self.signed_blocks.lock();
         while blocks.first().is_some_and(|block| Some(block.height) <= finalized_height) {
             blocks.pop_first();
@@ -196,16 +198,31 @@ impl SignerClient {
         }
     }
 
+    /// Returns the closed height or the error of each of `config.producers` that the signer has.
+    async fn fetch_closed_heights(
+        &self,
+    ) -> Result<BTreeMap<PublicKey, Result<Option<u64>, String>>> {
+        let mut closed_heights = BTreeMap::new();
+        for producers in self.config.producers.chunks(PRODUCERS_PER_REQUEST) {
+            let connection = {
+                let mut connections = self.idle_connections.lock();
+                (connections.len() >= IDLE_CONNECTION_COUNT)
+                    .then(|| connections.pop_front())
+                    .flatten()
+            };
+            match self.call_signer(connection, Call::ListProducers, producers, &mut false).await? {
+                Reply::ClosedHeights(keys) => closed_heights.extend(keys),
+                Reply::Producers(keys) => {
+                    closed_heights.extend(keys.into_iter().map(|it| (it, Ok(None))))
+                }
+                reply => bail!("unexpected reply {reply:?}"),
+            }
+        }
+        Ok(closed_heights)
+    }
+
     async fn probe_signer(&self) -> Result<()> {
-        let connection = {
-            let mut connections = self.idle_connections.lock();
-            (connections.len() >= IDLE_CONNECTION_COUNT).then(|| connections.pop_front()).flatten()
-        };
-        let keys = match self.call_signer(connection, Call::ListProducers, &mut false).await {
-            Ok(Reply::ClosedHeights(keys)) => Ok(BTreeMap::from_iter(keys)),
-            Ok(Reply::Producers(keys)) => Ok(keys.into_iter().map(|it| (it, Ok(None))).collect()),
-            reply => reply.and_then(|reply| Err(anyhow!("unexpected reply {reply:?}"))),
-        };
+        let keys = self.fetch_closed_heights().await;
         *self.closed_heights.lock() = (keys.iter().flatten())
             .filter_map(|(producer, result)| Some((*producer, *result.as_ref().ok()?)))
             .collect();
@@ -226,6 +243,7 @@ impl SignerClient {
         &self,
         connection: Option<Connection>,
         call: Call,
+        producers: &[PublicKey],
         is_unanswered: &mut bool,
     ) -> Result<Reply> {
         let mut exchange = async |mut connection: Connection, reply_timeout| {
@@ -233,6 +251,7 @@ impl SignerClient {
                 chain_id: self.chain_id.clone(),
                 call: call.clone(),
                 accepts_closed_heights: true,
+                producers: producers.to_vec(),
             };
             let steps = async {
                 write_message(&mut connection, &request).await?;

@@ -15,6 +15,8 @@ use witness_protocol::BlockId;
 use witness_transport::tls;
 
 const ALPN_PROTOCOL: &[u8] = b"witness-signer/1";
+/// A reply fits into one message if each of this many producers has an error of 900 bytes.
+pub(super) const PRODUCERS_PER_REQUEST: usize = 64;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Request {
@@ -23,6 +25,9 @@ pub(super) struct Request {
     /// `ListProducers` may get `ClosedHeights`. A signer of an earlier release ignores this.
     #[serde(default)]
     pub accepts_closed_heights: bool,
+    /// Unless it is empty, `ClosedHeights` has only these keys. A signer of an earlier release ignores this.
+    #[serde(default)]
+    pub producers: Vec<PublicKey>,
 }
 
 /// Every call can be repeated.

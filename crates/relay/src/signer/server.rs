@@ -143,7 +143,7 @@ impl Server {
         relay: PublicKey,
     ) -> Result<()> {
         loop {
-            let Request { chain_id, call, accepts_closed_heights } =
+            let Request { chain_id, call, accepts_closed_heights, producers } =
                 timeout(IDLE_TIMEOUT, read_message(&mut stream)).await??;
             let reply = match call {
                 _ if chain_id != self.config.chain_id => Reply::Refused(format!(
@@ -153,7 +153,10 @@ impl Server {
                 )),
                 // Relays probe with this call, and show an error as a warning.
                 Call::ListProducers if accepts_closed_heights => Reply::ClosedHeights(
-                    self.records.iter().map(|(key, it)| (*key, it.get_closed_height())).collect(),
+                    (self.records.iter())
+                        .filter(|(key, _)| producers.is_empty() || producers.contains(key))
+                        .map(|(key, it)| (*key, it.get_closed_height()))
+                        .collect(),
                 ),
                 Call::ListProducers => {
                     match self.records.values().find_map(|it| it.get_closed_height().err()) {

@@ -77,8 +77,10 @@ impl RecordQueue {
             Record::Bans(_) => vec!["bans".to_owned()],
             Record::EarlierEpoch { commitment, .. } => vec![format_earlier_key(commitment)],
             Record::Published(commitment) => vec![format_key("published", commitment.into())],
-            Record::PendingUpdate(PendingUpdate { id, .. }) | Record::RemovePendingUpdate(id) => {
-                vec![format!("pending_update/{id:020}")]
+            Record::PendingUpdate(PendingUpdate { id, .. })
+            | Record::StagedHeaders { id, .. }
+            | Record::RemovePendingUpdate(id) => {
+                vec![format_update_key(*id)]
             }
             Record::Store(record) => match record {
                 StoreRecord::Commitment(announcement) => {
@@ -123,7 +125,8 @@ impl RecordQueue {
                 }
                 StoreRecord::SurveyedHeights(_) => vec!["surveyed_heights".to_owned()],
                 StoreRecord::MissedHeights(_) => vec!["missed_heights".to_owned()],
-                StoreRecord::FinalTurn { epoch, turn } => {
+                StoreRecord::FinalTurn { epoch, turn }
+                | StoreRecord::RemoveFinalTurn { epoch, turn } => {
                     vec![format!("final_turn/{:020}/{epoch}/{}", turn.first_height, turn.version)]
                 }
                 StoreRecord::UntrackedHeight(_) => vec![UNTRACKED_KEY.to_owned()],
@@ -138,6 +141,7 @@ impl RecordQueue {
                         | StoreRecord::RemoveHeader(_)
                         | StoreRecord::RemoveEvidence(_)
                         | StoreRecord::RemoveTombstones(_)
+                        | StoreRecord::RemoveFinalTurn { .. }
                 )
         );
         // One commit has both rows, so that no crash combines the view with an earlier finality.
@@ -201,6 +205,10 @@ impl RecordQueue {
 
 fn format_key(kind: &str, CommitmentKey { height, block_hash, producer }: CommitmentKey) -> String {
     format!("{kind}/{height:020}/{block_hash}/{producer}")
+}
+
+pub(super) fn format_update_key(id: u64) -> String {
+    format!("pending_update/{id:020}")
 }
 
 pub(super) fn format_header_key(height: u64, block_hash: Hash) -> String {

@@ -15,7 +15,9 @@ use super::database::{
     Changes, Database, DatabaseError, Rows, check_lock_file, inspect_restorable_file,
 };
 use super::migration::{migrate_rows, migrate_untracked_height};
-use super::record_queue::{CATCH_UP_KEY, RecordQueue, Records, format_header_key, merge_records};
+use super::record_queue::{
+    CATCH_UP_KEY, RecordQueue, Records, format_header_key, format_update_key, merge_records,
+};
 use crate::data_directory::write_chain_marker;
 use crate::files::{check_writable_directory, get_parent_directory, is_out_of_space};
 use crate::metrics::Metrics;
@@ -199,6 +201,7 @@ pub fn decode_rows(rows: &mut Rows, format_version: u64) -> Result<StoredState, 
     for (key, value) in rows.iter() {
         stored.apply_record(decode_row(key, value)?);
     }
+    stored.staged_headers.keys().for_each(|id| _ = rows.remove(&format_update_key(*id)));
     for header in stored.restore_pending_headers() {
         let record = Record::Store(StoreRecord::Header(header));
         rows.insert(format_header_key(header.height, header.block_hash), encode_record(&record));

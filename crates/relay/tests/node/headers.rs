@@ -342,6 +342,15 @@ async fn post_of_a_header_reports_whether_it_is_durable() {
 
 #[tokio::test]
 async fn start_completes_the_headers_of_an_interrupted_view_and_keeps_a_later_correction() {
+    assert_start_completes_view(true).await;
+}
+
+#[tokio::test]
+async fn start_completes_the_headers_of_a_view_that_a_stop_has_interrupted() {
+    assert_start_completes_view(false).await;
+}
+
+async fn assert_start_completes_view(is_crash: bool) {
     const HEIGHT: u64 = 60_000;
     let mut network = Network::start_line(1).await;
     let blocks = [1, 2, 3].map(|height| Block::generate(height, 10));
@@ -359,7 +368,11 @@ async fn start_completes_the_headers_of_an_interrupted_view_and_keeps_a_later_co
     let has_header = async || node.get_state(&blocks[0]).await == Some(WitnessState::Available);
     wait_until("the first header has applied", has_header).await;
     post_root(node, &blocks[1].with_other_witness()).await;
-    node.kill().await;
+    if is_crash {
+        node.kill().await;
+    } else {
+        node.stop().await;
+    }
     drop(request.await);
     // The second start finds what the first one has written.
     for _ in 0..2 {
@@ -368,4 +381,19 @@ async fn start_completes_the_headers_of_an_interrupted_view_and_keeps_a_later_co
         assert_read_conflicts(node, &blocks[1]).await;
         node.kill().await;
     }
+}
+
+#[tokio::test]
+async fn rollback_does_not_interrupt_a_long_view() {
+    let (network, block) = (Network::start_line(1).await, Block::generate(1, 10));
+    let (client, headers) = (&network[0].client, build_headers(&block, 30_000));
+    let roll_back = async {
+        let has_header = async || client.get_status().await.unwrap().header_height.is_some();
+        wait_until("a header has applied", has_header).await;
+        client.put_chain(&build_view(1, Some(0))).await.unwrap();
+    };
+    let (result, ()) =
+        tokio::join!(client.put_chain_with_headers(build_view(0, None), headers), roll_back);
+    assert_eq!(result.unwrap().view.epoch, 0);
+    assert_eq!(client.get_chain().await.unwrap().view.epoch, 1);
 }

@@ -291,3 +291,47 @@ async fn signer_limits_the_handshakes_of_strangers_and_still_serves_its_relay() 
         assert_eq!((status, code.as_str()), (200, ""));
     }
 }
+
+#[tokio::test]
+async fn relay_can_use_a_signer_whose_keys_exceed_one_message() {
+    let mut network = Network::create(1);
+    let mut signer = TestSigner::create(&mut network, 1);
+    for index in 0..900 {
+        let key = SecretKey::from_bytes(rand::random());
+        signer.add_key(&format!("{index}.key"), &key);
+        let producers = &mut network[0].config.signer.as_mut().unwrap().producers;
+        producers.extend((index < 100).then(|| key.get_public_key()));
+    }
+    network.start_all().await;
+    wait_for_signer_warning(&network[0], Some("")).await;
+    signer.restart().await;
+    wait_for_signer_warning(&network[0], None).await;
+    network[0].publish_witness(&Block::generate(1, 10)).await.unwrap();
+}
+
+/// An expected failure: a relay knows no publish in progress at another relay.
+#[tokio::test]
+#[should_panic(
+    expected = "the standby has reported a block as unsigned that the primary then signs"
+)]
+async fn standby_reports_no_block_as_unsigned_that_its_primary_can_still_sign() {
+    let mut network = Network::create_line(2);
+    let mut signer = TestSigner::create(&mut network, 2);
+    signer.restart().await;
+    network.start_all().await;
+    let block = Block::generate(1, 100);
+    let request_line = format!("PUT {}", block.get_witness_path());
+    let mut stream = network[0].send_head(&request_line, "Content-Length: 100\r\n").await;
+    // The query of the signer can time out on a busy machine.
+    wait_until("the standby reports the block as unsigned", async || {
+        network[1].send_request(&request_line, b"").await.json["signed"] == false
+    })
+    .await;
+    tokio::io::AsyncWriteExt::write_all(&mut stream, &block.witness).await.unwrap();
+    let status = crate::support::http::read_response(&mut stream).await.status;
+    assert_eq!(try_publish(&network[1], &block.with_other_witness()).await.0, 409);
+    assert!(
+        status != 200,
+        "the standby has reported a block as unsigned that the primary then signs"
+    );
+}
