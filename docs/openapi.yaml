@@ -102,7 +102,7 @@ paths:
       security: [{ token: [] }]
       parameters: [{ $ref: "#/components/parameters/Epoch" }]
       summary: Supply headers that the validator has authenticated
-      description: A crash can lose the headers of its last 3 s. Send them again when Relay-Instance changes.
+      description: Releases their witnesses at once, and returns when the headers are durable or the disk has failed.
       requestBody:
         required: true
         content:
@@ -119,7 +119,9 @@ paths:
               schema:
                 type: object
                 required: [header_count]
-                properties: { header_count: { $ref: "#/components/schemas/Unsigned" } }
+                properties:
+                  header_count: { $ref: "#/components/schemas/Unsigned" }
+                  durable: { type: boolean, description: False if a crash can still lose them. }
         "409": { $ref: "#/components/responses/Error", description: The epoch is not the relay's. }
         default: { $ref: "#/components/responses/Error" }
 

@@ -17,8 +17,9 @@ Both came from keeping large or frequent commits away from a live block's commit
 | Option | Result |
 |---|---|
 | One step and one commit | That was 0.5.0 for finality: [57 to 106 ms](archive-survey.md#cost) under the core's lock for 60,000 headers |
-| Write the headers first as staged rows, and then the view | Not built. Later calls would wait for the view, which was [bug 311](bugs/bug-311-long-view-delays-header.md) |
-| **One row with the rest of the call, in the first commit** | Chosen. It omits the headers that the store has, so it is small after an ordinary restart |
+| One row with the rest of the call, in the first commit | Built first. With 100,000 headers the row has 17 MB, and the slowest of 94 live posts took 315 ms (one loaded machine, RAM disk) |
+| **Staged rows of 2,048 headers before the view, and a small row that names them in its first commit** | Chosen. Staging holds no lock, and can be cancelled like the parsing of the request. It omits the headers that the store has, so an ordinary restart adds no commit |
 
-A start must not undo a later call. So the row has only headers that correct none, neither stored nor pending: a stored header of the same block is then equal or later, and stays.
+A start must not undo a later call. So the first commit has every header that corrects a stored or a pending one: a stored header of the same block is then equal or later, and stays.
 The start raises the finality through the core, after the node knows whether it is an archive.
+The first version of the staging removed its rows when its task was dropped, which a stop does too.

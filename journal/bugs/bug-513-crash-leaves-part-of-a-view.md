@@ -7,9 +7,9 @@
 **Cause.** Finality rises by 1,024 headers in each commit, and a long list of headers has several commits, so that neither delays a live block.
 Also, the driver queued the records of one call of the core one by one, so a commit could fall between them.
 
-**Fix.** The first commit also has a `PendingUpdate` with the rest of the call, which a start completes. The records of one call of the core are in one commit: [the decision](../durable-updates.md#views).
+**Fix.** The new headers are staged first. The first commit of the view has a `PendingUpdate` that names the rest of the call, which a start completes. The records of one call of the core are in one commit: [the decision](../durable-updates.md#views).
 
-**Cost.** The new headers of a long view are written twice. 0.5.0 refuses a store that has a `PendingUpdate`.
+**Cost.** The new headers of a long view are written twice, and the view waits for one commit for every further 2,048 of them. 0.5.0 refuses a store that has a `PendingUpdate`.
 
-**Test.** `view_applies_wholly_or_not_at_all_across_a_crash` and `start_completes_the_headers_of_an_interrupted_view_and_keeps_a_later_correction` in `crates/relay/tests/node/headers.rs`;
+**Test.** `view_applies_wholly_or_not_at_all_across_a_crash` and `start_completes_the_headers_of_*` in `crates/relay/tests/node/headers.rs`;
 `no_batch_has_a_part_of_the_records_that_are_queued_atomically` in `crates/relay/src/storage/record_queue.rs`.
