@@ -23,6 +23,21 @@ Half of each useful chunk is refunded, without an upper bound, as the promise sa
 
 The checker's count is in `tools/simulator/src/host/flood_meter.rs`. It shares no code with the ledger, and judges chunks by their commitment. Real processes have no such count, because their frames are encrypted.
 
+## Credit instead of a close
+
+The close at 15 MiB broke the promise that honest servers are never disconnected ([bug 550](bugs/bug-550-flood-cap-closes-honest-peers.md)). A node can only read late chunks that it has asked for, so it now asks for no more than fits.
+
+| Option | Result |
+|---|---|
+| No close, and only the pause | Rejected above: an honest peer is paused for a minute |
+| Requests and push credit together fit into the ledger | `late_replies_that_overtake_others_leave_the_second_server_its_credit` failed. The 6 MiB of push credit were never used and never ended, so after 8.5 MiB of duplicates nothing was left for requests |
+| **The same, and unused push credit is lowered** | Chosen. It counts as lower once a frame shows that the peer has had the report. A push within the former limit is still no offense |
+
+Sent chunks refunded 1/64 of their length to any kind of byte, and the ledger saved the rest. No refund at all is impossible: a reader of witnesses of one chunk at 1 Gbit/s sends about 200 KB/s of requests (computed), and the cap is 64 KiB/s.
+0.5.0 permitted those too, by its provisional budget, although its promise did not say so. Now a sent chunk refunds only offers and requests that have already arrived, at most 384 bytes.
+
+Padding could enter the ledger in the same way, without any close or pause. But 12 MiB of it would leave 2.5 MiB of credit for the first witness on a long path, which [was late](bugs/bug-049-traffic-beyond-the-cap.md#padding-open) with 5 MiB less. It was not built.
+
 ## Every kind of request and byte
 
 Read in the code. [Handshakes and sessions](connection-binding.md) have their own table. All classes but useful also count in the ledger.

@@ -9,7 +9,7 @@
 **Fix.** One ledger for each identity counts every charged byte. At 15 MiB a wasted chunk ends the connection, at most once a minute, and at 15.5 MiB reads pause.
 The simulator counts what each relay reads without its counters. [The decision](../flood-cap.md) has the options. Requested padding is [still outside](bug-049-traffic-beyond-the-cap.md#padding-open).
 
-**Cost.** An honest peer with such a backlog loses its connection, and starts again with probe credit, and for a minute without padding.
+**Cost.** An honest peer with such a backlog loses its connection, and starts again with probe credit, and for a minute without padding. [Bug 550](bug-550-flood-cap-closes-honest-peers.md) removed that close.
 
 **Tests.** `late_chunks_and_all_budgets_together_stay_within_p5_in_every_period` and `late_chunks_within_credit_never_pause_a_peer` in `crates/peers/tests/rules/budgets.rs`,
 and `observed_bytes_count_whatever_the_relay_reports` in `tools/checker/tests/promises/flooding.rs`.

@@ -1,9 +1,12 @@
 //! One connection: what the strategy uses it for, its delays, and its push credit.
 
+mod reported_limit;
+
 use witness_commitment::{CHUNK_LEN, PublicKey};
 use witness_primitives::{MILLISECOND_US, Timestamp, TokenBucket};
 use witness_wire::{Extensions, LinkReport};
 
+use self::reported_limit::ReportedLimit;
 use crate::controller::Tally;
 use crate::delay::DelayMeter;
 use crate::downlink::Downlink;
@@ -119,11 +122,18 @@ pub struct Link {
     allowance_count: u32,
     /// The peer has exhausted its budget, so no kind of request may exceed `allowance_count`.
     is_allowance_strict: bool,
+    /// The flood cap's limit on the sum of `open_request_count` and the unused push credit.
+    outstanding_count_max: u32,
+    /// The chunks that this node has requested, and that the peer has neither sent nor rejected.
+    open_request_count: u32,
+    /// Those of them that no forecast has planned, as of the peer's latest frame.
+    unplanned_count: u32,
     /// Chunks pushed in each direction and their limits, all modulo 2^32.
     sent_push_count: u32,
     sent_push_limit: u32,
     received_push_count: u32,
     received_push_limit: u32,
+    reported_push_limit: ReportedLimit,
     /// The peer's clock in the report that set `sent_push_limit`.
     push_limit_sent_at_us: Option<u32>,
     /// This node asks for no further pushes. Credit that it has granted stays valid.
@@ -160,10 +170,14 @@ impl Link {
             received_bytes: 0,
             allowance_count: 0,
             is_allowance_strict: false,
+            outstanding_count_max: u32::MAX,
+            open_request_count: 0,
+            unplanned_count: 0,
             sent_push_count: 0,
             sent_push_limit: 0,
             received_push_count: 0,
             received_push_limit: 0,
+            reported_push_limit: ReportedLimit::default(),
             push_limit_sent_at_us: None,
             declines_pushes: false,
             declines_forwarding: false,
@@ -236,15 +250,48 @@ impl Link {
 
     /// Returns false while the peer has wasted so many bytes that it gets no new request.
     pub fn has_allowance(&self) -> bool {
-        self.allowance_count > 0
+        self.count_further_requests(0) > 0
+    }
+
+    pub fn set_outstanding_count_max(&mut self, outstanding_count_max: u32, unplanned_count: u32) {
+        (self.outstanding_count_max, self.unplanned_count) =
+            (outstanding_count_max, unplanned_count);
+    }
+
+    /// Returns how many requests the flood cap permits beside the push credit and `other_count` requests.
+    fn count_capped_requests(&self, other_count: u32) -> u32 {
+        let push_count = self.reported_push_limit.count_unused(self.received_push_count);
+        self.outstanding_count_max.saturating_sub(other_count + push_count)
+    }
+
+    pub fn add_open_requests(&mut self, request_count: usize) {
+        self.open_request_count += request_count as u32;
+    }
+
+    pub fn remove_open_requests(&mut self, request_count: usize) {
+        self.open_request_count -= request_count as u32;
     }
 
     pub fn is_allowance_strict(&self) -> bool {
         self.is_allowance_strict
+            || (self.unplanned_count > 0
+                && self.get_allowance_count() < self.allowance_count as usize)
     }
 
-    pub fn get_allowance_count(&self) -> usize {
+    /// Returns the chunks that the peer may still waste within its budget.
+    pub fn get_credit_count(&self) -> usize {
         self.allowance_count as usize
+    }
+
+    /// Returns the allowance for planned requests, which the other requests and the pushes may lower.
+    pub fn get_allowance_count(&self) -> usize {
+        self.allowance_count.min(self.count_capped_requests(self.unplanned_count)) as usize
+    }
+
+    /// Returns how many unplanned requests may follow `used_count` that draw on the allowance.
+    pub fn count_further_requests(&self, used_count: usize) -> usize {
+        let capped_count = self.count_capped_requests(self.open_request_count);
+        (self.allowance_count as usize).saturating_sub(used_count).min(capped_count as usize)
     }
 
     /// Charges one keepalive forecast to the budget that all witnesses share. Returns false if it is empty.
@@ -305,8 +352,12 @@ impl Link {
     pub fn build_report(&mut self, now: Timestamp) -> LinkReport {
         self.reported_at = now;
         // A quarter of the allowance remains for requests, whatever becomes of the pushes.
+        let request_count =
+            self.open_request_count.max(self.allowance_count).max(REQUEST_RESERVE_COUNT);
+        let capped_count = self.outstanding_count_max.saturating_sub(request_count);
         let credit_count = (self.allowance_count * 3 / 4)
-            .min(self.allowance_count.saturating_sub(REQUEST_RESERVE_COUNT));
+            .min(self.allowance_count.saturating_sub(REQUEST_RESERVE_COUNT))
+            .min(capped_count);
         let open_count = self.received_push_limit.wrapping_sub(self.received_push_count);
         if self.extensions.contains(Extensions::PUSH) && credit_count > open_count {
             self.received_push_limit = self.received_push_count.wrapping_add(credit_count);
@@ -318,7 +369,9 @@ impl Link {
             (false, false) => u32::MAX,
         };
         let open_count = self.received_push_limit.wrapping_sub(self.received_push_count);
-        let push_limit = self.received_push_count.wrapping_add(open_count.min(count_max));
+        let reported_count = open_count.min(count_max).min(capped_count);
+        let push_limit = self.received_push_count.wrapping_add(reported_count);
+        self.reported_push_limit.record_report(now, push_limit);
         LinkReport { sent_at_us: now as u32, delay_us, push_limit }
     }
 
@@ -334,6 +387,8 @@ impl Link {
         self.latest_delays_us =
             [delays.inbound_us, delays.outbound_us.unwrap_or(self.latest_delays_us[OUTBOUND])];
         self.heard_at = self.heard_at.max(now.saturating_sub(delays.inbound_us));
+        let confirmed_at = self.heard_at.saturating_sub(self.get_rtt_us());
+        self.reported_push_limit.confirm_reports(confirmed_at);
         // Reports overtake each other, because control frames overtake chunks.
         if self
             .push_limit_sent_at_us

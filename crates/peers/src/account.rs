@@ -14,6 +14,8 @@ const HANDSHAKE_COST_BYTES: u64 = 8 * KIB;
 /// The share of the wasted budget that may be outstanding. A peer that wastes all of its credit,
 /// as a producer does with one bad block, keeps enough to earn more with its next block.
 const CREDIT_PERCENT: u64 = 80;
+/// A chunk on the wire, with its Merkle path, its offer and its TLS records.
+const CHUNK_FRAME_BYTES_MAX: u64 = CHUNK_LEN as u64 + KIB;
 /// A wasted chunk suspends probe credit for this long. Further ones in that time used earlier credit,
 /// so a backlog of late chunks does not exhaust the probe budget.
 const PROBE_DELAY_US: u64 = 100 * MILLISECOND_US;
@@ -51,8 +53,8 @@ const BAN_RESET_US: u64 = 600 * SECOND_US;
 #[derive(Debug, Default)]
 pub(crate) struct Account {
     flood_cap: FloodCap,
-    /// The end of the period after [`Self::try_discard_backlog`], in which connections carry no padding.
-    near_cap_until: Timestamp,
+    /// The offers and requests in `flood_cap` that a sent chunk can still refund.
+    unanswered_bytes: u64,
     control: TokenBucket<CONTROL_BURST_BYTES, CONTROL_BYTES_PER_S>,
     useless: TokenBucket<USELESS_BURST_BYTES, USELESS_BYTES_PER_S>,
     wasted: TokenBucket<WASTED_BURST_BYTES, WASTED_BYTES_PER_S>,
@@ -87,7 +89,14 @@ impl Account {
         if class != FrameClass::Useful {
             self.flood_cap.charge_bytes(now, len);
         }
+        if class == FrameClass::Provisional {
+            self.add_unanswered(len);
+        }
         self.charge_budgets(now, len, class);
+    }
+
+    fn add_unanswered(&mut self, len: u64) {
+        self.unanswered_bytes = (self.unanswered_bytes + len).min(PROVISIONAL_BYTES_MAX);
     }
 
     fn charge_budgets(&mut self, now: Timestamp, len: u64, class: FrameClass) {
@@ -132,18 +141,6 @@ impl Account {
         self.suspend_standing(self.throttled_until + FLOODING_US);
     }
 
-    /// Call it after a wasted frame. Returns true if the connection must end, because the frames that
-    /// the peer may still send would exceed the flood cap. The next one starts with probe credit.
-    pub fn try_discard_backlog(&mut self, now: Timestamp) -> bool {
-        let is_due =
-            self.flood_cap.get_charged_bytes() > FLOOD_BACKLOG_BYTES && now >= self.near_cap_until;
-        if is_due {
-            self.near_cap_until = now + FLOOD_WINDOW_US;
-            self.wasted.charge(now, self.wasted.get_balance(now));
-        }
-        is_due
-    }
-
     /// Counts an excess announcement. Returns true once per `BACKLOG_ANNOUNCEMENT_COUNT`.
     pub fn count_excess(&mut self, height: u64) -> bool {
         let count = if self.excess_run.0 == height { self.excess_run.1 + 1 } else { 1 };
@@ -173,6 +170,7 @@ impl Account {
         let earned_len = len.min(self.earned_forecast_bytes);
         self.earned_forecast_bytes -= earned_len;
         self.flood_cap.charge_bytes(now, len);
+        self.add_unanswered(len);
         let spare_len = self.control.get_balance(now).saturating_sub(CONTROL_RESERVED_BYTES);
         let control_len = (len - earned_len).min(spare_len);
         self.control.charge(now, control_len);
@@ -225,14 +223,16 @@ impl Account {
     }
 
     pub fn has_padding_budget(&self, now: Timestamp) -> bool {
-        self.padding.get_debt_end().max(self.near_cap_until) <= now
+        self.padding.get_debt_end() <= now
     }
 
     pub fn record_sent_chunk(&mut self, len: u64) {
         self.counters.chunk_bytes_sent += len;
         self.padding.refund(len);
         self.pay_for_forecasts(len / FORECAST_REFUND_DIVISOR);
-        self.flood_cap.refund_bytes(len / PROVISIONAL_REFUND_DIVISOR);
+        let answered_bytes = self.unanswered_bytes.min(ANSWERED_REQUEST_BYTES);
+        self.unanswered_bytes -= answered_bytes;
+        self.flood_cap.refund_bytes(answered_bytes);
         self.provisional_bytes =
             self.provisional_bytes.saturating_sub(len / PROVISIONAL_REFUND_DIVISOR);
     }
@@ -264,6 +264,14 @@ impl Account {
     pub fn get_credit_bytes(&self, now: Timestamp) -> u64 {
         let probe_bytes = if self.has_probe_credit(now) { CHUNK_LEN as u64 } else { 0 };
         self.get_budget_credit_bytes(now).max(probe_bytes)
+    }
+
+    /// Returns how many requested or pushed chunks may be outstanding in total. Reads do not pause
+    /// even if all of them are wasted. A probe may use the reserve of the other frames.
+    pub fn get_outstanding_count_max(&self, now: Timestamp) -> u32 {
+        let count_chunks = |limit| self.flood_cap.get_spare_bytes(limit) / CHUNK_FRAME_BYTES_MAX;
+        let may_probe = self.has_probe_credit(now) && count_chunks(FLOOD_PROBE_BYTES) > 0;
+        count_chunks(FLOOD_CREDIT_BYTES).max(may_probe.into()).try_into().unwrap_or(u32::MAX)
     }
 
     /// Useful chunks earn it, and the unused wasted budget covers it, so it stays within P5.

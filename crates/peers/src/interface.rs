@@ -88,8 +88,6 @@ pub enum CloseReason {
     Unneeded,
     #[error("a backlog of surplus commitments would delay the producer's next block")]
     SurplusBacklog,
-    #[error("a backlog of late chunks would exceed the flood cap")]
-    LateBacklog,
     #[error("the peer exceeded its budget of invalid bytes")]
     Banned,
     #[error("the operator has banned the identity")]

@@ -61,12 +61,16 @@ pub const INVALID_BURST_BYTES: u64 = 16 * CHUNK_LEN as u64;
 pub const INVALID_BYTES_PER_S: u64 = 8 * KIB;
 
 /// Promise P5, over all budgets but that of padding: 16 MiB in the first minute, less one read and
-/// one unfinished frame, and then 64 KiB/s. Useful chunks refund half of their length, and sent ones
-/// 1/64. At zero, reads pause.
+/// one unfinished frame, and then 64 KiB/s. Useful chunks refund half of their length. At zero, reads pause.
 pub const FLOOD_BURST_BYTES: u64 = 16 * MIB - 512 * KIB;
-/// A wasted chunk beyond this ends the connection without a penalty, once in `FLOOD_WINDOW_US`. That
-/// discards an honest peer's backlog of late chunks, which would otherwise pause reads for a minute.
-pub const FLOOD_BACKLOG_BYTES: u64 = FLOOD_BURST_BYTES - 512 * KIB;
+/// The part of it up to which a peer gets credit. The rest is for an honest peer's other frames, so
+/// that its late chunks never pause reads.
+pub const FLOOD_CREDIT_BYTES: u64 = FLOOD_BURST_BYTES - MIB;
+/// The part of it up to which a peer gets probe credit.
+pub const FLOOD_PROBE_BYTES: u64 = FLOOD_BURST_BYTES - 512 * KIB;
+/// The offers and requests that a sent chunk makes useful: one request with the bitmap of 128 MiB.
+/// Only bytes that have already arrived are refunded, so serving a peer earns it nothing.
+pub const ANSWERED_REQUEST_BYTES: u64 = 384;
 pub const FLOOD_WINDOW_US: u64 = 60 * SECOND_US;
 pub const FLOOD_BYTES_PER_S: u64 = 64 * KIB;
 

@@ -31,7 +31,10 @@ pub(crate) fn check_credit<S: ChunkScheme>(
     let Outbox { links, timing, .. } = outbox;
     let has_credit = match arrival.delivery {
         Delivery::Reply => {
-            scheduler.finish_request(now, peer, request, Ending::Served, links, timing)
+            let is_open =
+                scheduler.finish_request(now, peer, request, Ending::Served, links, timing);
+            links[peer].remove_open_requests(is_open.into());
+            is_open
         }
         Delivery::Push | Delivery::Scatter => links[peer].receive_push(),
     };

@@ -220,6 +220,7 @@ impl Transfer {
         outbox: &mut Outbox<S>,
     ) {
         indexes.iter().for_each(|index| self.availability.add_requested(*index));
+        outbox.links[peer].add_open_requests(indexes.len());
         let (progress, is_live) =
             (self.build_progress(now, peer, outbox), self.lifecycle.is_live());
         outbox.send_message(now, peer, Message::Request(Request { progress, is_live, indexes }));

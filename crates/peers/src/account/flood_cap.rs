@@ -1,7 +1,7 @@
 //! Promise P5 as one limit over all budgets of an identity.
 //!
-//! The budgets alone do not keep it: an exhausted wasted budget ends only new credit, and each open
-//! witness has credit of its own.
+//! The budgets alone do not keep it: an exhausted wasted budget ends only new credit, and pushes and
+//! each kind of request have credit of their own.
 
 use std::collections::VecDeque;
 
@@ -56,8 +56,9 @@ impl FloodCap {
         self.refunded_bytes += len;
     }
 
-    pub fn get_charged_bytes(&self) -> u64 {
-        self.charged_bytes
+    /// Returns how many further bytes keep the charges within `limit_bytes`.
+    pub fn get_spare_bytes(&self, limit_bytes: u64) -> u64 {
+        (limit_bytes + self.refunded_bytes).saturating_sub(self.charged_bytes)
     }
 
     /// Returns the time from which the charges are within `FLOOD_BURST_BYTES`, or 0 if they are now.

@@ -12,11 +12,6 @@ impl Peers {
         if class != FrameClass::Useful {
             self.charge_account(now, peer, |account| account.charge_frame(now, len, class));
         }
-        if class == FrameClass::Wasted
-            && self.get_account_mut(peer).is_some_and(|it| it.try_discard_backlog(now))
-        {
-            self.close_connection(peer, CloseReason::LateBacklog);
-        }
     }
 
     /// Charges bytes that became no frame, such as one that a close cut short, as useless.
@@ -148,6 +143,11 @@ impl Peers {
             Some(it) if self.get_role(peer) != PeerRole::Observer => it.get_credit_bytes(now),
             _ => 0,
         }
+    }
+
+    /// Returns the limit that the flood cap sets on the sum of all kinds of credit, in chunks.
+    pub fn get_outstanding_count_max(&self, now: Timestamp, peer: PeerKey) -> u32 {
+        self.get_account(peer).map_or(0, |account| account.get_outstanding_count_max(now))
     }
 
     /// Returns how many bytes of the peer may be read and hashed before any of them is charged.

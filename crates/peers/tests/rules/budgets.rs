@@ -19,20 +19,35 @@ fn waste_credit(host: &mut Host, peer: PeerKey) -> u64 {
 #[test]
 fn late_chunks_within_credit_never_pause_a_peer() {
     let (mut host, peer) = start_connected();
-    assert!(waste_credit(&mut host, peer) >= 8 * MIB - CHUNK_LEN);
-    host.peers.charge_frame(host.now, peer, 6 * MIB, FrameClass::Wasted);
-    assert_eq!(host.take_outputs(), []);
-    // The flood cap leaves no room for the rest of the backlog.
-    let connection = host.peers.get_connection(peer);
-    host.peers.charge_frame(host.now, peer, MIB + 256 * KIB, FrameClass::Wasted);
-    assert_eq!(host.take_closes(), [(connection, CloseReason::LateBacklog)]);
-    let peer = host.accept_node(1).unwrap();
-    assert_eq!((host.take_pause_end(), host.peers.sum_counters().penalty_count), (None, 0));
+    let mut late_bytes = 0;
+    for _ in 0..120 {
+        // All credit is wasted, beside the routine frames.
+        for _ in 0..host.peers.get_outstanding_count_max(host.now, peer) {
+            host.peers.charge_frame(host.now, peer, CHUNK_LEN + KIB, FrameClass::Wasted);
+            late_bytes += CHUNK_LEN;
+        }
+        host.peers.charge_frame(host.now, peer, 8 * KIB, FrameClass::Control);
+        host.run_for(SECOND_US);
+    }
+    assert!(late_bytes > 14 * MIB, "late_bytes is {late_bytes}");
+    assert_eq!((host.take_outputs(), host.peers.sum_counters().penalty_count), (vec![], 0));
     assert!(host.peers.is_in_good_standing(host.now, peer));
-    assert_eq!(host.peers.get_credit_bytes(host.now, peer), 0);
 
     host.peers.record_useful_chunk(host.now, peer, 10 * MIB);
-    assert_eq!(host.peers.get_credit_bytes(host.now, peer), 4 * MIB);
+    assert!(host.peers.get_credit_bytes(host.now, peer) >= 4 * MIB);
+    assert!(host.peers.get_outstanding_count_max(host.now, peer) >= 64);
+}
+
+#[test]
+fn sent_chunks_pay_only_for_their_requests() {
+    let (mut host, peer) = start_connected();
+    for _ in 0..100_000 {
+        host.peers.charge_frame(host.now, peer, 384, FrameClass::Provisional);
+        host.peers.record_sent_chunk(peer, CHUNK_LEN);
+    }
+    assert_eq!(host.take_outputs(), []);
+    host.peers.charge_frame(host.now, peer, 16 * MIB, FrameClass::Wasted);
+    assert!(host.take_pause_end().is_some(), "sent chunks have raised the cap");
 }
 
 #[test]
@@ -128,9 +143,6 @@ fn flooder_that_uses_every_budget_and_reconnects_stays_within_p5() {
         }
         while host.now >= paused_until {
             *byte_count += waste_credit(&mut host, peer) + KIB;
-            if host.peers.find_identity(&get_identity(1)).is_none() {
-                peer = host.accept_node(1).unwrap();
-            }
             host.peers.charge_frame(host.now, peer, KIB, FrameClass::Control);
             paused_until = host.take_pause_end().unwrap_or(0);
         }

@@ -210,6 +210,8 @@ impl<S: ChunkScheme> Node<S> {
             (self.peers.get_credit_bytes(now, peer), self.peers.is_in_good_standing(now, peer));
         let is_strict = self.peers.is_wasted_budget_exhausted(now, peer);
         self.transfers.set_standing(peer, credit_bytes, is_strict, is_good);
+        let outstanding_count_max = self.peers.get_outstanding_count_max(now, peer);
+        self.transfers.set_outstanding_count_max(peer, outstanding_count_max);
         self.restricted_peers.set_member(peer, is_strict || !is_good);
     }
 

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use witness_commitment::{CHUNK_LEN, CommitmentId};
 
 use crate::harness::*;
+use crate::history::{generate_blocks, read_range, store_block};
 
 const FIRST_MINUTE_BYTES_MAX: u64 = 16 * MIB as u64;
 const SUSTAINED_BYTES_PER_S_MAX: u64 = 64 * KIB as u64;
@@ -152,6 +153,46 @@ fn only_source_is_used_again_after_its_late_chunks_exhaust_the_wasted_budget() {
     network.crash_node(2);
     network.assert_on_time(&Block::new(PRODUCER, 5, 20 * MIB));
     network.assert_on_time(&Block::new(PRODUCER, 6, KIB));
+}
+
+/// Requests for live and for old witnesses, and pushes, each have credit of their own.
+#[test]
+fn late_chunks_of_an_honest_peer_neither_end_nor_pause_its_connection() {
+    for is_old_first in [false, true] {
+        let mut network = Network::configure_mesh(3, &[(0, 1), (0, 2), (1, 2)]);
+        // A start fetches only the latest blocks, whose useful chunks would raise the cap.
+        let mut old_blocks = generate_blocks(4, 20 * MIB);
+        old_blocks.extend((5..50).map(|height| Block::new(PRODUCER, height, KIB)));
+        old_blocks.iter().for_each(|block| store_block(&mut network, PRODUCER, block));
+        let mut network = network.start();
+        network.assert_on_time(&Block::new(PRODUCER, 100, 4 * MIB));
+        let connections = network.list_connections(1, PRODUCER);
+        let delayed_messages = Rc::new(RefCell::new(Vec::new()));
+        let queue = delayed_messages.clone();
+        network.set_filter(PRODUCER, move |target, message| {
+            let is_delayed = target == 1 && matches!(message, Message::Chunk { .. });
+            queue.borrow_mut().extend(is_delayed.then(|| message.clone()));
+            !is_delayed
+        });
+        for index in 0..8 {
+            if (index < 4) == is_old_first {
+                for node in [1, 2] {
+                    read_range(&mut network, node, &old_blocks[index % 4..][..1], 3000);
+                }
+            } else {
+                network.publish_block(&Block::new(PRODUCER, 101 + index as u64, 40 * MIB));
+            }
+            network.advance_time(3000);
+        }
+        network.set_filter(PRODUCER, |_, _| true);
+        delayed_messages.take().iter().for_each(|it| network.inject_message(PRODUCER, 1, it));
+        network.advance_time(1000);
+        assert_eq!(network.list_connections(1, PRODUCER), connections, "{is_old_first}");
+
+        network.crash_node(2);
+        network.assert_on_time(&Block::new(PRODUCER, 110, 20 * MIB));
+        assert_eq!(network.list_connections(1, PRODUCER), connections, "{is_old_first}");
+    }
 }
 
 #[test]

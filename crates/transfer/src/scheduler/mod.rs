@@ -112,6 +112,11 @@ impl Scheduler {
         self.requests_by_chunk.insert((request.index, request.id, Some(peer)));
     }
 
+    /// Counts the open requests at `peer` that are not those of `sources`.
+    pub fn count_unplanned_requests(&self, peer: PeerKey) -> usize {
+        self.servers[peer].count_active() + self.servers[peer].count_abandoned()
+    }
+
     pub fn can_park_request(&self, peer: PeerKey) -> bool {
         self.servers[peer].can_park_request()
     }
@@ -243,7 +248,7 @@ impl Scheduler {
             peer != chunk.sender
                 && link.is_in_good_standing()
                 && server.list_awaited().any(is_overtaken)
-                && link.get_allowance_count() <= REQUEST_RESERVE_COUNT as usize + duplicates.count()
+                && link.get_credit_count() <= REQUEST_RESERVE_COUNT as usize + duplicates.count()
         })
     }
 }

@@ -173,7 +173,7 @@ impl Scheduler {
             },
             service_us: server.get_service_us(link, links, timing).max(bound_us),
             open_count: competing().count() as u32,
-            credit_count: link.get_allowance_count().saturating_sub(used_count),
+            credit_count: link.count_further_requests(used_count),
             candidates,
             selected: Vec::new(),
         }

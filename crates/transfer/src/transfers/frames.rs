@@ -184,7 +184,7 @@ impl<S: ChunkScheme> Transfers<S> {
         Reject { id, indexes }: &Reject,
     ) -> FrameClass {
         let mut transfer = self.table.find_transfer_mut(id);
-        let Outbox { links, timing, .. } = &self.outbox;
+        let Outbox { links, timing, .. } = &mut self.outbox;
         let mut is_expected = !indexes.is_empty();
         for &index in indexes {
             let lacking = transfer.as_mut().filter(|it| !it.availability.is_held(index));
@@ -193,8 +193,10 @@ impl<S: ChunkScheme> Transfers<S> {
                 transfer.availability.remove_offer(peer, index);
                 transfer.forecasts.postpone_chunk(peer, index, now + 4 * timing.queue_us);
             }
-            is_expected &=
+            let is_open =
                 self.scheduler.finish_request(now, peer, (*id, index), ending, links, timing);
+            links[peer].remove_open_requests(is_open.into());
+            is_expected &= is_open;
         }
         if is_expected { FrameClass::Useful } else { FrameClass::Useless }
     }

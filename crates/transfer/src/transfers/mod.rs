@@ -145,6 +145,12 @@ impl<S: ChunkScheme> Transfers<S> {
         self.outbox.links[peer].set_standing(credit_bytes, is_strict, is_in_good_standing);
     }
 
+    /// Limits the sum of the open requests at `peer` and of its push credit.
+    pub fn set_outstanding_count_max(&mut self, peer: PeerKey, outstanding_count_max: u32) {
+        let unplanned_count = self.scheduler.count_unplanned_requests(peer) as u32;
+        self.outbox.links[peer].set_outstanding_count_max(outstanding_count_max, unplanned_count);
+    }
+
     pub fn set_blocked(&mut self, now: Timestamp, peer: PeerKey, is_blocked: bool) {
         self.outbox.links[peer].set_blocked(now, is_blocked);
         self.uplink.wake(now);

@@ -1,7 +1,8 @@
 //! Counts the useless bytes that one relay process reads from each peer, from its frames alone.
 //!
 //! Every frame counts, except requested padding, and a valid chunk that the process has not read
-//! before or has requested since. As in promise P5, such chunks and the sent ones pay for a part of the other frames.
+//! before or has requested since. As in promise P5, such a chunk pays for half its length of other
+//! frames, and a sent one for its request.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -14,13 +15,15 @@ use crate::symbolic::{Chunk, SymbolicChunks};
 /// A count is reported whenever it passes a multiple of this.
 const SAMPLE_BYTES: u64 = 128 << 10;
 const USEFUL_CHUNK_DIVISOR: u64 = 2;
-const SENT_CHUNK_DIVISOR: u64 = 64;
+/// The offers and requests, already read, that one sent chunk makes useful.
+const ANSWERED_REQUEST_BYTES: u64 = 384;
 
 #[derive(Default)]
 struct PeerCount {
     useless_bytes: u64,
     prepaid_bytes: u64,
     requested_padding_bytes: u64,
+    unanswered_bytes: u64,
 }
 
 #[derive(Default)]
@@ -57,6 +60,9 @@ impl FloodMeter {
                 return None;
             }
         }
+        if let Message::Offer(_) | Message::Request(_) | Message::Forecast(_) = message {
+            count.unanswered_bytes += len;
+        }
         let (paid_len, previous_bytes) = (len.min(count.prepaid_bytes), count.useless_bytes);
         count.prepaid_bytes -= paid_len;
         count.useless_bytes += len - paid_len;
@@ -66,9 +72,11 @@ impl FloodMeter {
 
     pub(super) fn count_sent_frame(&mut self, peer: usize, message: &Message<Chunk>) {
         match message {
-            Message::Chunk { chunk, .. } => {
-                let len = SymbolicChunks::get_encoded_len(chunk) as u64;
-                self.counts.entry(peer).or_default().prepaid_bytes += len / SENT_CHUNK_DIVISOR;
+            Message::Chunk { .. } => {
+                let count = self.counts.entry(peer).or_default();
+                let answered_bytes = count.unanswered_bytes.min(ANSWERED_REQUEST_BYTES);
+                count.unanswered_bytes -= answered_bytes;
+                count.prepaid_bytes += answered_bytes;
             }
             Message::PaddingRequest(len) => {
                 self.counts.entry(peer).or_default().requested_padding_bytes += u64::from(*len);
