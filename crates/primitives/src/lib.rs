@@ -1,9 +1,10 @@
-//! Time, units, peer handles and the token bucket that the core's components share.
+//! Time, units, peer handles, the token bucket and the socket policy that the core's components share.
 
 #![forbid(unsafe_code)]
 
 mod peer_map;
 mod peer_set;
+pub mod socket_policy;
 mod token_bucket;
 mod visits;
 
@@ -47,6 +48,8 @@ pub struct SocketSample {
     pub backlog_bytes: u64,
     /// The total that was sent again.
     pub retransmitted_bytes: u64,
+    /// See [`socket_policy::SocketPolicy::needs_replacement`].
+    pub needs_replacement: bool,
 }
 
 slotmap::new_key_type! {

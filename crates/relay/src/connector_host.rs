@@ -64,8 +64,7 @@ pub(crate) fn create_endpoint(
     let is_member = network.listen_address.is_some()
         && stored_roster.is_some_and(|roster| roster.find_node(&key.get_public_key()).is_some());
     if files.roster.is_none() && !is_member {
-        endpoint.configure_for_mesh()?;
+        endpoint.check_large_buffers();
     }
-    endpoint.set_private_peers(network.private_peers.clone());
     Ok(endpoint)
 }

@@ -18,7 +18,6 @@ use crate::frame::FrameReader;
 use crate::monitor::SocketMonitor;
 use crate::reader::{FinishedRead, ReadJob, Reader};
 use crate::send_queue::SendQueue;
-use crate::socket::ReceiveBuffer;
 use crate::takeover::take_over_stream;
 use crate::writer::{BATCH_CHUNKS_MAX, FinishedWrite, WriteJob, Writer};
 
@@ -38,7 +37,6 @@ pub struct Connection {
     /// The bytes that the socket has taken since it last refused any, up to `WAITING_BYTES_MAX`.
     accepted_len: usize,
     monitor: SocketMonitor,
-    receive_buffer: ReceiveBuffer,
     /// A job clears its flag when it starts, so that an event during the job is not lost.
     is_readable: bool,
     is_writable: bool,
@@ -69,7 +67,6 @@ impl Connection {
             writing_len: 0,
             accepted_len: 0,
             monitor: session.monitor,
-            receive_buffer: session.receive_buffer,
             // The handshake may have read the first frames already.
             is_readable: true,
             is_writable: true,
@@ -98,15 +95,15 @@ impl Connection {
 
     /// Stops the kernel from accepting much more, until reads have emptied the socket.
     pub fn reduce_receive_buffer(&mut self) {
-        self.receive_buffer.set_reduced((&self.socket).into(), true);
+        self.monitor.buffers.set_reduced(&(&self.socket).into(), true);
     }
 
     /// Follows a path that has become much longer than at the handshake, or is short again.
     pub fn select_congestion_control(&mut self, is_lengthened: bool) {
-        self.monitor.bbr_restarter.handle_path_change((&self.socket).into(), is_lengthened);
+        self.monitor.handle_path_change(is_lengthened);
     }
 
-    /// Call it before each message, because it also restarts BBR. Unless `is_forced`, it returns a
+    /// Call it before each message, because it also applies the socket policy. Unless `is_forced`, it returns a
     /// sample only every 100 ms.
     pub fn sample_socket(&mut self, is_forced: bool) -> Option<SocketSample> {
         let mut sample = self.monitor.take_sample((&self.socket).into(), is_forced)?;
@@ -150,7 +147,7 @@ impl Connection {
         self.reader = Some(reader);
         self.is_readable |= !is_drained;
         if is_drained {
-            self.receive_buffer.set_reduced((&self.socket).into(), false);
+            self.monitor.buffers.set_reduced(&(&self.socket).into(), false);
         }
     }
 

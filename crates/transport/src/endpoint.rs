@@ -20,7 +20,7 @@ use witness_commitment::{ChainId, PublicKey, SecretKey};
 
 use crate::dial_hint::{DialHint, HintKey};
 use crate::limited_stream::{LimitedStream, limit_stream, remove_limit};
-use crate::monitor::{SocketMonitor, get_tcp_info};
+use crate::monitor::get_tcp_info;
 use crate::resolver::{RETRY_INTERVAL, Resolver};
 use crate::socket::{SMALL_SEGMENT_BYTES, SocketOptions};
 use crate::takeover::{TlsAcceptor, TlsConnector};
@@ -101,13 +101,12 @@ pub struct Endpoint {
     query_connector: TlsConnector,
     acceptor: TlsAcceptor,
     socket_options: SocketOptions,
-    private_peers: Vec<PublicKey>,
     pub(crate) hint_key: HintKey,
     pub(crate) resolver: Resolver,
 }
 
 impl Endpoint {
-    /// Creates an endpoint. With no `congestion_control`, each path's round-trip time selects it.
+    /// Creates an endpoint. With no `congestion_control`, each path's round trip and loss select it.
     pub fn new(
         identity_key: &SecretKey,
         protocol_version: u16,
@@ -132,20 +131,14 @@ impl Endpoint {
             query_connector: TlsConnector(query_client),
             acceptor: TlsAcceptor(server),
             socket_options: SocketOptions::probe(congestion_control)?,
-            private_peers: Vec::new(),
             hint_key: HintKey::new(identity_key),
             resolver: Resolver::default(),
         })
     }
 
-    /// Selects the socket options for a node whose few connections each carry a large share.
-    pub fn configure_for_mesh(&mut self) -> io::Result<()> {
-        self.socket_options.configure_for_mesh()
-    }
-
-    /// Names the peers behind this sentry, whose connections may each carry a whole link.
-    pub fn set_private_peers(&mut self, identities: Vec<PublicKey>) {
-        self.private_peers = identities;
+    /// Adds a warning if the kernel caps the buffers that a node with few connections needs.
+    pub fn check_large_buffers(&mut self) {
+        self.socket_options.check_large_buffers();
     }
 
     /// Returns the kernel settings that cost latency, each with its fix.
@@ -321,22 +314,8 @@ impl Endpoint {
         // Unlike a timer around the handshake, it excludes the time that a process waits for a core.
         let rtt = Duration::from_micros(get_tcp_info(socket)?.tcpi_rtt.into());
         let address = socket.peer_addr()?;
-        let mut options = self.socket_options.clone();
-        if self.private_peers.contains(&identity) {
-            options.use_mesh_bbr();
-        }
-        let monitor = SocketMonitor::new(options.select_congestion_control(socket.into(), rtt));
-        let receive_buffer = options.get_receive_buffer();
-        Ok(Session {
-            stream,
-            identity,
-            address,
-            rtt,
-            is_query,
-            excess_len,
-            monitor,
-            receive_buffer,
-        })
+        let monitor = self.socket_options.create_monitor(socket.into())?;
+        Ok(Session { stream, identity, address, rtt, is_query, excess_len, monitor })
     }
 }
 

@@ -31,7 +31,7 @@
 
 mod accept;
 mod admission;
-mod bbr;
+mod buffers;
 mod connection;
 #[cfg(test)]
 mod connection_tests;

@@ -1,39 +1,93 @@
-//! Samples the kernel's state of a connection, for the core and for the restarts of BBR.
+//! Samples the kernel's state of a connection, for the core and for the socket policy, which it applies.
 
 use std::io;
 use std::os::fd::AsRawFd;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use socket2::SockRef;
-use witness_primitives::{MILLISECOND_US, SocketSample};
+use witness_primitives::socket_policy::{
+    Algorithm, AlgorithmSetting, SOCKET_SAMPLE_INTERVAL_US, SocketPolicy, TcpState,
+};
+use witness_primitives::{MILLISECOND_US, SocketSample, Timestamp};
 
-use crate::bbr::BbrRestarter;
+use crate::buffers::SocketBuffers;
 
-/// The shortest time between two samples that sends cause.
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+/// The first `tcpi_ca_state` in which a loss has cut the window.
+const TCP_CA_RECOVERY: u8 = 3;
 
 /// It has no timer: the core sends a frame at least every second, and each send is an occasion.
 #[derive(Debug)]
 pub(crate) struct SocketMonitor {
-    sample_at: Instant,
-    pub(crate) bbr_restarter: BbrRestarter,
+    /// The origin of the policy's clock.
+    opened_at: Instant,
+    sample_at: Timestamp,
+    policy: SocketPolicy,
+    pub(crate) buffers: SocketBuffers,
 }
 
 impl SocketMonitor {
-    pub(crate) fn new(bbr_restarter: BbrRestarter) -> Self {
-        Self { sample_at: Instant::now(), bbr_restarter }
+    /// `socket` has the algorithm `congestion_control`, or else CUBIC.
+    pub(crate) fn new(
+        socket: &SockRef,
+        congestion_control: Option<&str>,
+        rtt_us: u64,
+        buffers: SocketBuffers,
+    ) -> Self {
+        let setting = match congestion_control {
+            None => AlgorithmSetting::Automatic,
+            Some("bbr") => AlgorithmSetting::Bbr,
+            Some(_) => AlgorithmSetting::Other,
+        };
+        let mut policy = SocketPolicy::new(0, setting, rtt_us);
+        if policy.get_algorithm() == Algorithm::Bbr && socket.set_tcp_congestion(b"bbr").is_err() {
+            policy.stop_restarts();
+        }
+        Self { opened_at: Instant::now(), sample_at: 0, policy, buffers }
+    }
+
+    pub(crate) fn handle_path_change(&mut self, is_lengthened: bool) {
+        self.policy.handle_path_change(self.get_time(), is_lengthened);
+    }
+
+    fn get_time(&self) -> Timestamp {
+        self.opened_at.elapsed().as_micros() as Timestamp
+    }
+
+    fn apply_policy(&mut self, now: Timestamp, socket: &SockRef, info: &libc::tcp_info) {
+        let state = TcpState {
+            smoothed_rtt_us: info.tcpi_rtt.into(),
+            min_rtt_us: info.tcpi_min_rtt.into(),
+            has_unsent_bytes: info.tcpi_notsent_bytes > 0,
+            is_recovering: info.tcpi_ca_state >= TCP_CA_RECOVERY,
+            lost_packet_count: info.tcpi_total_retrans.saturating_sub(info.tcpi_dsack_dups).into(),
+            carried_bytes: [info.tcpi_bytes_received, info.tcpi_bytes_acked],
+        };
+        let changes = self.policy.update_state(now, &state);
+        self.buffers.enlarge_buffers(socket, changes.enlarges_buffers);
+        // Selecting the current algorithm does nothing, and only `bbr_init` resets `ssthresh`.
+        let names: &[&[u8]] = match changes.restart {
+            None => &[],
+            Some(Algorithm::Bbr) => &[b"reno", b"bbr"],
+            Some(Algorithm::Cubic) => &[b"reno", b"bbr", b"cubic"],
+        };
+        // A refusal, by `tcp_allowed_congestion_control` or a route's `congctl lock`, only costs speed.
+        if names.iter().try_for_each(|name| socket.set_tcp_congestion(name)).is_err() {
+            self.policy.stop_restarts();
+            // The refused restart may have left Reno selected.
+            let _ = socket.set_tcp_congestion(b"cubic");
+        }
     }
 
     /// Returns `None` if the last sample is recent, unless `is_forced`.
     pub(crate) fn take_sample(&mut self, socket: SockRef, is_forced: bool) -> Option<SocketSample> {
-        let now = Instant::now();
+        let now = self.get_time();
         if now < self.sample_at && !is_forced {
             return None;
         }
-        self.sample_at = now + SAMPLE_INTERVAL;
+        self.sample_at = now + SOCKET_SAMPLE_INTERVAL_US;
         // The next read or write reports a socket that has failed.
         let info = get_tcp_info(&*socket).ok()?;
-        self.bbr_restarter.restart_if_due(now, socket, &info);
+        self.apply_policy(now, &socket, &info);
         let written_bytes = info.tcpi_bytes_sent.saturating_sub(info.tcpi_bytes_retrans)
             + u64::from(info.tcpi_notsent_bytes);
         // Selective acknowledgements are counted in segments, which may be short ones.
@@ -46,6 +100,7 @@ impl SocketMonitor {
             min_rtt_us: info.tcpi_min_rtt.into(),
             backlog_bytes: written_bytes.saturating_sub(info.tcpi_bytes_acked + sacked_bytes),
             retransmitted_bytes: info.tcpi_bytes_retrans,
+            needs_replacement: self.policy.needs_replacement(),
         })
     }
 }
@@ -68,10 +123,50 @@ pub(crate) fn get_tcp_info(socket: &impl AsRawFd) -> io::Result<libc::tcp_info> 
 mod tests {
     use std::io::Write;
     use std::net::{TcpListener, TcpStream};
+    use std::time::Duration;
 
     use socket2::SockFilter;
 
     use super::*;
+    use crate::socket::SocketOptions;
+
+    fn get_algorithm(socket: &SockRef) -> Vec<u8> {
+        socket.tcp_congestion().unwrap().into_iter().take_while(|byte| *byte != 0).collect()
+    }
+
+    #[test]
+    fn lengthened_path_gets_the_congestion_control_of_a_long_one() {
+        for configured in [None, Some("reno")] {
+            let options = SocketOptions::probe(configured.map(str::to_owned)).unwrap();
+            let [(short, mut monitor), (long, _)] = [0, 1_000_000].map(|rtt_us| {
+                let socket = options.create_socket(([127, 0, 0, 1], 0).into()).unwrap();
+                let buffers = SocketBuffers::new(&(&socket).into(), [0; 2]);
+                let monitor = SocketMonitor::new(&(&socket).into(), configured, rtt_us, buffers);
+                (socket, monitor)
+            });
+            let (short, long) = (SockRef::from(&short), SockRef::from(&long));
+            let expected = [get_algorithm(&long), get_algorithm(&short)];
+            let actual = [(1, true), (2, false)].map(|(index, is_lengthened)| {
+                monitor.handle_path_change(is_lengthened);
+                let now = monitor.get_time() + index * SOCKET_SAMPLE_INTERVAL_US;
+                monitor.apply_policy(now, &short, &get_tcp_info(&*short).unwrap());
+                get_algorithm(&short)
+            });
+            assert_eq!(actual, expected);
+        }
+    }
+
+    #[test]
+    fn stops_restarting_after_a_refusal() {
+        let info = get_tcp_info(&tokio::net::TcpSocket::new_v4().unwrap()).unwrap();
+        // A UDP socket refuses every TCP option, whatever the privileges of this process.
+        let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        let socket = SockRef::from(&socket);
+        let mut monitor = SocketMonitor::new(&socket, None, 0, SocketBuffers::new(&socket, [0; 2]));
+        monitor.handle_path_change(true);
+        monitor.apply_policy(60_000_000, &socket, &info);
+        assert_eq!(monitor.policy.update_state(120_000_000, &TcpState::default()).restart, None);
+    }
 
     #[test]
     fn reports_retransmissions_and_silence_until_the_path_returns() {
@@ -79,7 +174,7 @@ mod tests {
         let mut sender = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let (receiver, _) = listener.accept().unwrap();
         let mut monitor =
-            SocketMonitor::new(BbrRestarter::new((&sender).into(), Duration::from_secs(1), false));
+            SocketOptions::probe(None).unwrap().create_monitor((&sender).into()).unwrap();
         let mut wait_for_sample = |socket: &TcpStream, is_expected: fn(SocketSample) -> bool| {
             let deadline = Instant::now() + Duration::from_secs(60);
             while !is_expected(monitor.take_sample(socket.into(), true).unwrap()) {

@@ -36,7 +36,6 @@ pub struct Session {
     /// What the handshake read beyond its usual length. Frames may account for it.
     pub(crate) excess_len: usize,
     pub(crate) monitor: crate::monitor::SocketMonitor,
-    pub(crate) receive_buffer: crate::socket::ReceiveBuffer,
 }
 
 impl Session {

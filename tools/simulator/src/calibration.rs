@@ -30,10 +30,6 @@ pub const BURST_DURATION_MAX: Nanos = 4 * MILLISECOND;
 /// The payload of one packet at an MTU of 1,500, with timestamps.
 pub const MSS_BYTES: u32 = 1448;
 pub const INITIAL_WINDOW_SEGMENTS: f64 = 10.0;
-/// `SO_SNDBUF` and `SO_RCVBUF`: limits the bytes in flight, and the bytes that wait for a reader.
-pub const SOCKET_BUFFER_BYTES: u64 = 4 << 20;
-/// The same in a fixed mesh, with the packaged `net.core.rmem_max` and `wmem_max`.
-pub const MESH_SOCKET_BUFFER_BYTES: u64 = 20 << 20;
 /// The receive buffer of a connection whose reads are paused.
 pub const PAUSED_BUFFER_BYTES: u64 = 128 << 10;
 /// `TCP_NOTSENT_LOWAT`: a write blocks at `UNSENT_LIMIT_BYTES` unsent bytes, and resumes below half of it.
@@ -47,18 +43,9 @@ pub const RETRANSMISSION_TIMEOUT_MAX: Nanos = 120 * SECOND;
 pub const CONNECT_TIMEOUT: Nanos = SECOND;
 /// The daemon sends another SYN after this time.
 pub const SYN_INTERVAL: Nanos = 250 * MILLISECOND;
-/// The daemon's shortest time between two samples of a socket.
-pub const SOCKET_SAMPLE_INTERVAL: Nanos = 100 * MILLISECOND;
 /// The daemon's limit for the TLS and hello handshakes.
 pub const HANDSHAKE_TIMEOUT: Nanos = 5 * SECOND;
 pub const HANDSHAKE_MESSAGE_BYTES: u32 = 600;
-/// The congestion control setting `auto` selects BBR from this RTT, and CUBIC below it.
-pub const BBR_RTT_MIN: Nanos = 8 * MILLISECOND;
-/// The daemon restarts BBR this often, so that it never enters PROBE_RTT.
-pub const BBR_RESTART_INTERVAL: Nanos = SECOND;
-/// The same two in a fixed mesh.
-pub const MESH_BBR_RTT_MIN: Nanos = MILLISECOND;
-pub const MESH_BBR_RESTART_INTERVAL: Nanos = 100 * MILLISECOND;
 
 // The daemon's event loop.
 

@@ -10,11 +10,7 @@ use witness_protocol::wire::Extensions;
 use witness_protocol::{BlockId, NodeConfig, PeerAddress, Roster};
 use witness_scenario::{Block, CHAIN_ID, Plan, ProducerFault, PublicKeys};
 
-use crate::calibration::{
-    BBR_RESTART_INTERVAL, BBR_RTT_MIN, DEFAULT_DISK_CACHE_MIB, DEFAULT_MEMORY_CACHE_MIB,
-    MESH_BBR_RESTART_INTERVAL, MESH_BBR_RTT_MIN, MESH_SOCKET_BUFFER_BYTES, SOCKET_BUFFER_BYTES,
-    STARTUP_DURATION,
-};
+use crate::calibration::{DEFAULT_DISK_CACHE_MIB, DEFAULT_MEMORY_CACHE_MIB, STARTUP_DURATION};
 use crate::network::{Attachment, Path, Paths, TcpSettings};
 use crate::symbolic::derive_root;
 use crate::time::{MICROSECOND, MILLISECOND, Nanos, from_milliseconds};
@@ -126,17 +122,9 @@ impl Setup {
 
     pub fn get_tcp_settings(&self) -> TcpSettings {
         let transport = &self.plan.scenario.transport;
-        let (socket_buffer_bytes, bbr_rtt_min, bbr_restart_interval) = match self.plan.is_managed()
-        {
-            true => (SOCKET_BUFFER_BYTES, BBR_RTT_MIN, BBR_RESTART_INTERVAL),
-            false => (MESH_SOCKET_BUFFER_BYTES, MESH_BBR_RTT_MIN, MESH_BBR_RESTART_INTERVAL),
-        };
         TcpSettings {
             congestion_control: transport.congestion_control,
             slow_start_after_idle: transport.slow_start_after_idle.unwrap_or(true),
-            socket_buffer_bytes,
-            bbr_rtt_min,
-            bbr_restart_interval,
         }
     }
 
@@ -185,10 +173,7 @@ impl Setup {
     pub fn build_attachment(&self, index: usize, throttle_mbit: Option<f64>) -> Attachment {
         let node = &self.plan.nodes[index];
         let cap = |mbit: Option<f64>| mbit.into_iter().chain(throttle_mbit).reduce(f64::min);
-        let mut attachment =
-            Attachment::new(node.region_index, cap(node.uplink_mbit), cap(node.downlink_mbit));
-        attachment.is_private = node.is_private;
-        attachment
+        Attachment::new(node.region_index, cap(node.uplink_mbit), cap(node.downlink_mbit))
     }
 
     pub fn build_paths(&self) -> Paths {

@@ -174,6 +174,22 @@ fn much_longer_paths_do_not_delay_the_next_block() {
     }
 }
 
+/// The kernel's minimum round trip is stale after the step, which confines the connections to CUBIC.
+#[test]
+fn lossy_paths_that_lengthen_are_on_time_from_the_third_block_on() {
+    let report = simulate_scenario(
+        "
+        seed = 1
+        chain = { block_count = 6, witness_kib = [20480], producer_indexes = [0] }
+        groups = [{ region = 'eu', node_count = 4, uplink_mbit = 1000, downlink_mbit = 1000 }]
+        links = [{ between = ['eu', 'eu'], rtt_ms = 40, loss_percent = 0.2 }]
+        faults = [{ kind = 'delay_paths', delay_ms = 40, at_ms = 1990, nodes.indexes = [1] }]
+        ",
+    );
+    let latencies_ms = Vec::from_iter(report.blocks.iter().map(|it| it.last_node_ms.unwrap()));
+    assert!(latencies_ms[3..].iter().all(|it| *it <= 1500.0), "{latencies_ms:?}");
+}
+
 /// The start and the length of each delay spike on the producer's paths, in ms. They were drawn at
 /// random for 46% of the time, which is the steal time of one producer among 1,000 hosts.
 const DELAY_SPIKES_MS: [(i32, u32); 24] = [

@@ -1,12 +1,16 @@
 //! The admission, the end and the lookup of connections.
 
+use std::collections::btree_map::Entry;
 use std::net::{IpAddr, SocketAddr};
 
 use witness_commitment::PublicKey;
-use witness_primitives::{ConnectionId, PeerKey, SocketSample, Timestamp, get_source};
+use witness_primitives::{ConnectionId, PeerKey, SECOND_US, SocketSample, Timestamp, get_source};
 
 use crate::connection::{Connection, Endpoint, Liveness};
 use crate::*;
+
+/// A queue that never drains looks like a longer path, and a new connection does not remove it.
+const REPLACEMENT_INTERVAL_US: u64 = 60 * SECOND_US;
 
 impl Peers {
     /// Admits an authenticated connection, or emits its `Close` and returns `None`. An outbound
@@ -161,9 +165,17 @@ impl Peers {
         }
     }
 
+    /// Closes the connection if `sample` asks for a new one, which the dialing end then opens.
     pub fn record_sample(&mut self, now: Timestamp, peer: PeerKey, sample: &SocketSample) {
-        if let Some(connection) = self.connections.get_open_mut(peer) {
-            connection.health.record_sample(now, sample);
+        let Some(connection) = self.connections.get_open_mut(peer) else { return };
+        connection.health.record_sample(now, sample);
+        if sample.needs_replacement {
+            let identity = connection.get_endpoint().identity;
+            self.replacement_times.retain(|_, time| now < *time);
+            if let Entry::Vacant(entry) = self.replacement_times.entry(identity) {
+                entry.insert(now + REPLACEMENT_INTERVAL_US);
+                self.close_connection(peer, CloseReason::Replaced);
+            }
         }
     }
 

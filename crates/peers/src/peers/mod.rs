@@ -47,6 +47,8 @@ pub struct Peers {
     timeout_at: Timestamp,
     resumed_at: Option<Timestamp>,
     observer_refused_at: Option<Timestamp>,
+    /// When a sample may next close the connection of each identity.
+    replacement_times: BTreeMap<PublicKey, Timestamp>,
 }
 
 impl Peers {
@@ -65,6 +67,7 @@ impl Peers {
             timeout_at: now,
             resumed_at: None,
             observer_refused_at: None,
+            replacement_times: BTreeMap::new(),
         };
         if config.roster.is_some_and(|file| peers.rosters.insert_roster_file(file)) {
             peers.outputs.push_back(Output::Persist(peers.rosters.get_stored().clone()));

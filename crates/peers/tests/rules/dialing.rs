@@ -133,6 +133,17 @@ fn connection_that_receives_parts_of_a_frame_is_kept() {
     assert_eq!(host.take_outputs(), []);
 }
 
+#[test]
+fn sample_replaces_the_connection_of_an_identity_at_most_once_a_minute() {
+    let (mut host, _) = start_connected();
+    let sample = SocketSample { needs_replacement: true, ..SocketSample::default() };
+    for (duration_s, expected_dial_count) in [(30, 1), (31, 0), (1, 1)] {
+        let peer = host.peers.find_identity(&get_identity(1)).unwrap();
+        host.peers.record_sample(host.now, peer, &sample);
+        assert_eq!(host.answer_dials(duration_s * SECOND_US, |_| true), expected_dial_count);
+    }
+}
+
 fn set_retransmitting(host: &mut Host, peer: PeerKey, is_retransmitting: bool) {
     let sample =
         SocketSample { is_retransmitting, receive_idle_us: u64::MAX, ..SocketSample::default() };

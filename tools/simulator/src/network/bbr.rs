@@ -32,8 +32,6 @@ pub struct Bbr {
     plateau_round_count: u32,
     /// When PROBE_BW began, or `None` during startup.
     cycle_start: Option<Nanos>,
-    restart_at: Nanos,
-    restart_interval: Nanos,
     /// The window at the last restart, which sets the lowest pacing rate during startup.
     restart_window_bytes: f64,
     delivery: DeliveryState,
@@ -53,7 +51,7 @@ struct DeliveryState {
 }
 
 impl Bbr {
-    pub fn new(now: Nanos, base_rtt: Nanos, restart_interval: Nanos) -> Self {
+    pub fn new(base_rtt: Nanos) -> Self {
         Self {
             window_bytes: INITIAL_WINDOW_BYTES as u64,
             base_rtt,
@@ -65,8 +63,6 @@ impl Bbr {
             plateau_rate: 0.0,
             plateau_round_count: 0,
             cycle_start: None,
-            restart_at: now + restart_interval,
-            restart_interval,
             restart_window_bytes: INITIAL_WINDOW_BYTES,
             delivery: DeliveryState::default(),
             application_limited_offset: 0,
@@ -85,16 +81,15 @@ impl Bbr {
         };
     }
 
-    /// Returns the window, after the daemon's periodic restart if it is due. A restart keeps the
-    /// window and resets the estimate.
-    pub fn get_window_bytes(&mut self, now: Nanos) -> u64 {
-        if now >= self.restart_at {
-            self.restart_at = now + self.restart_interval;
-            self.is_rtt_expired = true;
-            self.restart_window_bytes = self.window_bytes as f64;
-            (self.rate_maxima, self.cycle_start) = ([0.0; 2], None);
-            (self.plateau_rate, self.plateau_round_count) = (0.0, 0);
-        }
+    /// Keeps the window and resets the estimate.
+    pub fn restart_estimate(&mut self) {
+        self.is_rtt_expired = true;
+        self.restart_window_bytes = self.window_bytes as f64;
+        (self.rate_maxima, self.cycle_start) = ([0.0; 2], None);
+        (self.plateau_rate, self.plateau_round_count) = (0.0, 0);
+    }
+
+    pub fn get_window_bytes(&self) -> u64 {
         self.window_bytes
     }
 

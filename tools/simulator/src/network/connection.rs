@@ -1,6 +1,7 @@
 //! One end of a connection, and the table of a node's connections.
 
 use witness_primitives::SocketSample;
+use witness_primitives::socket_policy::{SOCKET_SAMPLE_INTERVAL_US, SocketPolicy};
 
 use super::congestion::TcpSettings;
 use super::packet::{Ack, Endpoint, NetworkEvent, Payload, SocketId, send_packet};
@@ -9,7 +10,7 @@ use super::receiver::Receiver;
 use super::sender::Sender;
 use crate::calibration::{
     CONNECT_TIMEOUT, FRAME_CPU, HANDSHAKE_TIMEOUT, SEND_BLOCKED_BYTES, SEND_CPU_PER_BYTE,
-    SOCKET_SAMPLE_INTERVAL, WRITE_BYTES_MAX, WRITE_CALL_CPU,
+    WRITE_BYTES_MAX, WRITE_CALL_CPU,
 };
 use crate::cpu::{Cpu, Thread, compute_byte_cost};
 use crate::executor::Context;
@@ -51,6 +52,7 @@ pub struct Connection<M> {
     queued_len: u64,
     /// The round of the last write call, and the bytes of that call.
     last_write: (u64, u64),
+    pub policy: SocketPolicy,
     pub sender: Sender<M>,
     pub receiver: Receiver<M>,
 }
@@ -137,20 +139,41 @@ impl<M> Connection<M> {
         }
     }
 
+    /// Applies the decisions of `policy`, as the daemon does before a send.
+    pub fn apply_policy(&mut self, now: Nanos) {
+        if !self.policy.is_update_due(now / MICROSECOND) {
+            return;
+        }
+        let state = self.sender.get_tcp_state(self.receiver.get_consumed_len());
+        let changes = self.policy.update_state(now / MICROSECOND, &state);
+        changes.restart.into_iter().for_each(|it| self.sender.restart_controller(now, it));
+        let [enlarges_receive_buffer, enlarges_send_buffer] = changes.enlarges_buffers;
+        if enlarges_receive_buffer {
+            self.receiver.enlarge_buffer();
+        }
+        if enlarges_send_buffer {
+            self.sender.enlarge_buffer();
+        }
+    }
+
     /// Samples the socket as the daemon does, but omits a sample that tells the core nothing new.
     pub fn take_sample(&mut self, now: Nanos, is_forced: bool) -> Option<SocketSample> {
         if now < self.sample_state.0 && !is_forced {
             return None;
         }
+        self.apply_policy(now);
+        let needs_replacement = self.policy.needs_replacement();
         let is_retransmitting = self.sender.is_retransmitting();
-        let state = (now + SOCKET_SAMPLE_INTERVAL, Some(is_retransmitting));
-        let has_changed = std::mem::replace(&mut self.sample_state, state).1 != state.1;
+        let state = (now + SOCKET_SAMPLE_INTERVAL_US * MICROSECOND, Some(is_retransmitting));
+        let has_changed =
+            std::mem::replace(&mut self.sample_state, state).1 != state.1 || needs_replacement;
         (is_forced || has_changed || self.partial_read_at.is_some()).then(|| SocketSample {
             receive_idle_us: self.partial_read_at.take().map_or(NEVER, |it| now - it) / MICROSECOND,
             is_retransmitting,
             min_rtt_us: self.sender.get_handshake_rtt() / MICROSECOND,
             backlog_bytes: self.queued_len + self.sender.get_unacknowledged_len(),
             retransmitted_bytes: self.sender.get_retransmitted_len(),
+            needs_replacement,
         })
     }
 
@@ -193,6 +216,11 @@ impl<M> ConnectionTable<M> {
         });
         self.created_count += 1;
         let timeout = if peer_socket.is_none() { CONNECT_TIMEOUT } else { HANDSHAKE_TIMEOUT };
+        let policy = SocketPolicy::new(
+            now / MICROSECOND,
+            settings.get_algorithm_setting(),
+            base_rtt / MICROSECOND,
+        );
         self.slots[slot].insert(Connection {
             id: SocketId(self.created_count << SLOT_BITS | slot as u64),
             peer,
@@ -213,8 +241,9 @@ impl<M> ConnectionTable<M> {
             bulk_queue: InlineQueue::new(),
             queued_len: 0,
             last_write: (u64::MAX, 0),
-            sender: Sender::new(settings, now, base_rtt),
-            receiver: Receiver::new(settings.socket_buffer_bytes),
+            sender: Sender::new(policy.get_algorithm(), settings, now, base_rtt),
+            receiver: Receiver::new(),
+            policy,
         })
     }
 

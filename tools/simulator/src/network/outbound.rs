@@ -45,6 +45,7 @@ impl<M> Stack<M> {
         if connection.is_reset {
             return self.fail_connection(socket, context);
         }
+        connection.apply_policy(context.now);
         let is_first = connection.enqueue(len, is_bulk, payload);
         if is_bulk {
             self.transmit(socket, false, context);
@@ -147,7 +148,7 @@ impl<M> Stack<M> {
                 break;
             }
             if is_blocked || connection.sender.is_awaiting_retransmission() {
-                connection.sender.send_into_blocked_path(now);
+                connection.sender.send_into_blocked_path();
                 break;
             }
             match connection.sender.get_next_burst_len(now, len_max) {

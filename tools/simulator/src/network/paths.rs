@@ -25,8 +25,6 @@ pub struct Attachment {
     pub extra_delay: Nanos,
     /// A policer behind the uplink drops what exceeds this rate.
     pub policed_mbit: Option<f64>,
-    /// The node is behind sentries.
-    pub is_private: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +44,6 @@ impl Attachment {
             partition: None,
             extra_delay: 0,
             policed_mbit: None,
-            is_private: false,
         }
     }
 

@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use witness_primitives::socket_policy::{LARGE_SOCKET_BUFFER_BYTES, SOCKET_BUFFER_BYTES};
+
 use super::packet::{NetworkEvent, Payload, Segment, SocketId};
 use super::queue::InlineQueue;
 use crate::calibration::{PAUSED_BUFFER_BYTES, READ_BYTES_AFTER_PAUSE, READ_BYTES_MAX};
@@ -39,13 +41,13 @@ pub struct Receiver<M> {
 }
 
 impl<M> Receiver<M> {
-    pub fn new(buffer_bytes: u64) -> Self {
+    pub fn new() -> Self {
         Self {
             queue: InlineQueue::new(),
             dropped_segments: VecDeque::new(),
             consumed_offset: 0,
-            advertised_window_end: buffer_bytes,
-            buffer_bytes,
+            advertised_window_end: SOCKET_BUFFER_BYTES,
+            buffer_bytes: SOCKET_BUFFER_BYTES,
             has_tail_loss: false,
             unreported_lost_len: 0,
             delivery_at: NEVER,
@@ -59,6 +61,14 @@ impl<M> Receiver<M> {
     /// Appends a burst that can be read at `ready_at`, once all earlier bursts have been read.
     pub fn push(&mut self, ready_at: Nanos, end_offset: u64, payload: Option<Payload<M>>) {
         self.queue.push_back(ReceivedBurst { ready_at, end_offset, payload });
+    }
+
+    pub fn enlarge_buffer(&mut self) {
+        self.buffer_bytes = LARGE_SOCKET_BUFFER_BYTES;
+    }
+
+    pub fn get_consumed_len(&self) -> u64 {
+        self.consumed_offset
     }
 
     pub fn record_tail_loss(&mut self) {

@@ -3,9 +3,12 @@
 //! Offsets count stream bytes. In increasing order: acknowledged, sent, accepted by the kernel, queued
 //! by the application.
 
+use witness_primitives::socket_policy::{
+    Algorithm, LARGE_SOCKET_BUFFER_BYTES, SOCKET_BUFFER_BYTES, TcpState,
+};
+
 use super::bbr::Bbr;
 use super::congestion::{Acknowledgment, Controller, TcpSettings};
-use super::cubic::Cubic;
 use super::packet::{Ack, Payload};
 use super::queue::InlineQueue;
 use crate::calibration::{
@@ -64,7 +67,7 @@ pub struct Sender<M> {
 }
 
 impl<M> Sender<M> {
-    pub fn new(settings: TcpSettings, now: Nanos, base_rtt: Nanos) -> Self {
+    pub fn new(algorithm: Algorithm, settings: TcpSettings, now: Nanos, base_rtt: Nanos) -> Self {
         Self {
             queue: InlineQueue::new(),
             acknowledged_offset: 0,
@@ -72,33 +75,45 @@ impl<M> Sender<M> {
             sent_offset: 0,
             accepted_offset: 0,
             queued_offset: 0,
-            window_end: settings.socket_buffer_bytes,
-            buffer_bytes: settings.socket_buffer_bytes,
+            window_end: SOCKET_BUFFER_BYTES,
+            buffer_bytes: SOCKET_BUFFER_BYTES,
             dropped_len: 0,
             retransmitted_len: 0,
             next_send_at: 0,
             base_rtt,
             timeout_count: 0,
-            controller: Controller::new(settings, now, base_rtt),
+            controller: Controller::new(algorithm, settings, now, base_rtt),
             settings,
             handshake_rtt: base_rtt,
         }
     }
 
-    /// Selects the algorithm anew, as the daemon does when a path changes. The window is kept.
-    pub fn select_controller(&mut self, now: Nanos, is_lengthened: bool) {
-        let window_bytes = self.controller.get_window_bytes(now);
-        let TcpSettings { bbr_restart_interval, slow_start_after_idle, .. } = self.settings;
-        let uses_bbr =
-            self.settings.uses_bbr(if is_lengthened { Nanos::MAX } else { self.handshake_rtt });
-        if uses_bbr && is_lengthened {
-            let mut bbr = Bbr::new(now, self.base_rtt, bbr_restart_interval);
-            bbr.resume_stream(now, window_bytes, self.acknowledged_offset);
-            self.controller = Controller::Bbr(bbr);
-        } else if !uses_bbr && matches!(self.controller, Controller::Bbr(_)) {
-            let mut cubic = Cubic::new(now, slow_start_after_idle);
-            cubic.set_window_bytes(window_bytes);
-            self.controller = Controller::Cubic(cubic);
+    /// Selects `algorithm` anew. The window is kept.
+    pub fn restart_controller(&mut self, now: Nanos, algorithm: Algorithm) {
+        if let (Controller::Bbr(bbr), Algorithm::Bbr) = (&mut self.controller, algorithm) {
+            return bbr.restart_estimate();
+        }
+        let window_bytes = self.controller.get_window_bytes();
+        self.controller = Controller::new(algorithm, self.settings, now, self.base_rtt);
+        match &mut self.controller {
+            Controller::Cubic(cubic) => cubic.set_window_bytes(window_bytes),
+            Controller::Bbr(bbr) => bbr.resume_stream(now, window_bytes, self.acknowledged_offset),
+        }
+    }
+
+    pub fn enlarge_buffer(&mut self) {
+        self.buffer_bytes = LARGE_SOCKET_BUFFER_BYTES;
+    }
+
+    /// Unlike the kernel's, the smoothed round trip follows only the path, and not its queues.
+    pub fn get_tcp_state(&self, received_bytes: u64) -> TcpState {
+        TcpState {
+            smoothed_rtt_us: self.base_rtt / MICROSECOND,
+            min_rtt_us: self.handshake_rtt / MICROSECOND,
+            has_unsent_bytes: self.accepted_offset > self.sent_offset,
+            is_recovering: self.is_retransmitting(),
+            lost_packet_count: self.retransmitted_len / u64::from(MSS_BYTES),
+            carried_bytes: [received_bytes, self.acknowledged_offset],
         }
     }
 
@@ -112,7 +127,7 @@ impl<M> Sender<M> {
                 }
                 Controller::Cubic(_) => {}
                 Controller::Bbr(bbr) => {
-                    if in_flight < bbr.get_window_bytes(now) {
+                    if in_flight < bbr.get_window_bytes() {
                         bbr.record_application_limit(self.sent_offset);
                     }
                 }
@@ -161,7 +176,7 @@ impl<M> Sender<M> {
         if pending_len == 0 {
             return Err(SendBlock::Empty);
         }
-        let congestion_window = self.controller.get_window_bytes(now).min(self.buffer_bytes);
+        let congestion_window = self.controller.get_window_bytes().min(self.buffer_bytes);
         let congestion_room = congestion_window.saturating_sub(self.get_in_flight());
         let room = congestion_room.min(self.window_end - self.sent_offset);
         // Like TSO deferral: wait for an acknowledgment instead of sending a fragment of the window.
@@ -229,9 +244,9 @@ impl<M> Sender<M> {
     }
 
     /// Sends as much as the window allows into a blocked path.
-    pub fn send_into_blocked_path(&mut self, now: Nanos) {
+    pub fn send_into_blocked_path(&mut self) {
         if self.timeout_count == 0 {
-            let room = self.controller.get_window_bytes(now).saturating_sub(self.get_in_flight());
+            let room = self.controller.get_window_bytes().saturating_sub(self.get_in_flight());
             let len = room.min(self.buffer_bytes).min(self.accepted_offset - self.sent_offset);
             self.dropped_len = self.dropped_len.max(len);
         }

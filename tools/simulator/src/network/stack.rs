@@ -19,7 +19,7 @@ use crate::calibration::{
 };
 use crate::cpu::{Cpu, Thread};
 use crate::executor::Context;
-use crate::time::{NEVER, Nanos};
+use crate::time::{MICROSECOND, NEVER, Nanos};
 
 /// After the TCP handshake: ClientHello, ServerHello, Finished with the dialer's hello, and the
 /// acceptor's hello. The acceptor is connected after 2.5 round trips, and the dialer after 3.
@@ -137,8 +137,7 @@ impl<M> Stack<M> {
     /// Starts a connection, which ends in `Connected` or `DialFailed`.
     pub fn dial<E: From<NetworkEvent<M>>>(&mut self, peer: usize, context: &mut Context<E>) {
         let base_rtt = context.paths.get_base_rtt(context.node, peer);
-        let settings = self.settings.adapt_to_path(context.paths, context.node, peer);
-        let socket = self.connections.create(context.now, peer, None, settings, base_rtt).id;
+        let socket = self.connections.create(context.now, peer, None, self.settings, base_rtt).id;
         self.handle_handshake_timer(socket, context);
     }
 
@@ -230,7 +229,7 @@ impl<M> Stack<M> {
 
     pub fn select_congestion_control(&mut self, socket: SocketId, now: Nanos, is_lengthened: bool) {
         if let Some(connection) = self.connections.get_mut(socket) {
-            connection.sender.select_controller(now, is_lengthened);
+            connection.policy.handle_path_change(now / MICROSECOND, is_lengthened);
         }
     }
 
@@ -253,9 +252,8 @@ impl<M> Stack<M> {
         let reply = if self.is_listening {
             let base_rtt = context.paths.get_base_rtt(context.node, dialer.node);
             let (now, peer_socket) = (context.now, Some(dialer.socket));
-            let settings = self.settings.adapt_to_path(context.paths, context.node, dialer.node);
             let acceptor =
-                self.connections.create(now, dialer.node, peer_socket, settings, base_rtt).id;
+                self.connections.create(now, dialer.node, peer_socket, self.settings, base_rtt).id;
             self.handle_handshake_timer(acceptor, context);
             NetworkEvent::SynAck { socket: dialer.socket, acceptor }
         } else {

@@ -108,13 +108,7 @@ impl Network {
     fn connect(conditions: Conditions) -> Self {
         let Conditions { node_count, mbit, congestion_control, slow_start_after_idle, .. } =
             conditions;
-        let settings = TcpSettings {
-            congestion_control,
-            slow_start_after_idle,
-            socket_buffer_bytes: crate::calibration::SOCKET_BUFFER_BYTES,
-            bbr_rtt_min: crate::calibration::BBR_RTT_MIN,
-            bbr_restart_interval: crate::calibration::BBR_RESTART_INTERVAL,
-        };
+        let settings = TcpSettings { congestion_control, slow_start_after_idle };
         let build_peer = |node: usize| {
             let mut stack = Stack::new(
                 Cpu::new((&GroupSection::default()).into(), [0; 32]),

@@ -51,21 +51,19 @@ fn measure_gateway_ms(upstream_peer_count: usize, link: &str, witness_mib: u64) 
     report.follower_groups.iter().map(|it| it.gateway_ms.unwrap()).fold(0.0, f64::max)
 }
 
-/// An expected failure: the socket buffers of a roster node hold 4 MiB.
 #[test]
-#[should_panic(expected = "one distant upstream peer is too slow")]
 fn one_distant_upstream_peer_feeds_a_gateway() {
-    let [control_ms, gateway_ms] = [4, 1].map(|it| measure_gateway_ms(it, "rtt_ms = 220", 60));
-    assert!(control_ms <= 2500.0 && gateway_ms <= 7500.0, "{control_ms} and {gateway_ms} ms");
+    let gateway_ms = measure_gateway_ms(1, "rtt_ms = 220", 60);
     assert!(gateway_ms <= 2000.0, "one distant upstream peer is too slow: {gateway_ms} ms");
 }
 
-/// An expected failure: a gateway's connections have CUBIC below a round trip of 8 ms.
 #[test]
-#[should_panic(expected = "the shorter path is too slow")]
 fn gateway_is_on_time_on_a_short_lossy_path() {
-    let [control_ms, gateway_ms] = [10, 6]
-        .map(|rtt_ms| measure_gateway_ms(4, &format!("rtt_ms = {rtt_ms}, loss_percent = 0.3"), 50));
-    assert!(control_ms <= 2000.0 && gateway_ms <= 5000.0, "{control_ms} and {gateway_ms} ms");
-    assert!(gateway_ms <= 2000.0, "the shorter path is too slow: {gateway_ms} ms");
+    for (upstream_peer_count, rtt_ms, loss_percent) in
+        [(4, 10.0, 0.3), (4, 6.0, 0.3), (1, 0.8, 1.0)]
+    {
+        let link = format!("rtt_ms = {rtt_ms}, loss_percent = {loss_percent}");
+        let gateway_ms = measure_gateway_ms(upstream_peer_count, &link, 50);
+        assert!(gateway_ms <= 2000.0, "{link}: {gateway_ms} ms");
+    }
 }
