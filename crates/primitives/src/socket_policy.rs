@@ -88,7 +88,8 @@ pub struct SocketPolicy {
     is_lossy: bool,
     /// Since when the core has found the path longer than it was.
     lengthened_at: Option<Timestamp>,
-    needs_replacement: bool,
+    /// Packets were lost since the minimum round trip became stale.
+    has_stale_loss: bool,
     has_large_buffers: [bool; 2],
 }
 
@@ -108,7 +109,7 @@ impl SocketPolicy {
             loss_base: (0, 0),
             is_lossy: false,
             lengthened_at: None,
-            needs_replacement: false,
+            has_stale_loss: false,
             has_large_buffers: [false; 2],
         }
     }
@@ -133,7 +134,8 @@ impl SocketPolicy {
 
     /// Returns true if the connection is confined to CUBIC on a path that loses packets.
     pub fn needs_replacement(&self) -> bool {
-        self.needs_replacement
+        self.has_stale_loss
+            && self.lengthened_at.is_some_and(|it| self.updated_at >= it + LENGTHENED_US_MIN)
     }
 
     /// Returns true if the caller must call [`Self::update_state`] before its next send.
@@ -176,9 +178,7 @@ impl SocketPolicy {
         let is_longer = state.smoothed_rtt_us > BBR_WINDOW_GAIN * state.min_rtt_us;
         // Delayed acknowledgements of small frames also raise the round trip, but leave nothing unsent.
         let is_stale = is_longer && (self.lengthened_at.is_some() || state.has_unsent_bytes);
-        self.needs_replacement = is_stale
-            && has_new_loss
-            && self.lengthened_at.is_some_and(|it| now >= it + LENGTHENED_US_MIN);
+        self.has_stale_loss = is_stale && (self.has_stale_loss || has_new_loss);
         let prefers_bbr = self.setting == AlgorithmSetting::Bbr
             || self.is_long_path
             || self.is_lossy
