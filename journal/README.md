@@ -21,7 +21,8 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [mesh-priorities](mesh-priorities.md) | The order and the rate of replies in a mesh |
 | [mesh-and-sentry-tails](mesh-and-sentry-tails.md) | Regular probes, first copies first, and sentries that delegate their pushes |
 | [backlog-beside-live-blocks](backlog-beside-live-blocks.md) | Four limits on a restarted node's catch-up that were built and removed; the scenarios that stay late |
-| [cubic-until-loss](cubic-until-loss.md) | Short paths of meshes and sentries keep BBR: CUBIC until the first loss gained nothing |
+| [cubic-until-loss](cubic-until-loss.md) | CUBIC on short paths until the first loss gained nothing on one machine; [socket-policy](socket-policy.md) adopted it later |
+| [socket-policy](socket-policy.md) | One rule selects each connection's congestion control and buffers from its round trip, loss and load |
 | [rate-controller](rate-controller.md) | The rate of each direction follows the delivery rate; four designs and their numbers |
 | [overload](overload.md) | Priorities and backpressure above capacity |
 | [incomplete-witnesses](incomplete-witnesses.md) | A search for a missing witness adds no neighbors, and a withdrawal is repeated |

@@ -1,4 +1,4 @@
-# Bug 518: one distant upstream peer cannot feed a gateway (open)
+# Bug 518: one distant upstream peer cannot feed a gateway
 
 **Found by** a language model that wrote none of the code, testing live delivery on real processes.
 
@@ -6,6 +6,9 @@
 
 **Cause.** Both ends have a roster, so they set socket buffers of 4 MiB, which disables autotuning. Only a node without a roster gets 20 MiB.
 
-**Fix.** None yet. Untried: the larger buffers between a gateway and its upstream peers. The size must precede the SYN, before a listener knows the peer.
+**Fix.** In every role, a direction gets 20 MiB once it carries 2 MiB in a round trip. Sizes are set after the handshake, so that the window scale permits both. Where the kernel caps a size, autotuning continues from it. See [the socket policy](../socket-policy.md).
+On real processes with `rmem_max` of 4 MiB and `tcp_rmem` of 32 MiB, the first block takes 1.75 s, and later ones 1.4 s.
 
-**Test.** The expected failure `one_distant_upstream_peer_feeds_a_gateway` in `tools/simulator/tests/promises/followers.rs`: 6,339 ms for the slower of two blocks, with a bound of 7,500, against 1,926 with four peers (simulated). The simulator has its own copy of the sizes.
+**Cost.** Behind a policer at 227 ms, the larger buffers let more bytes overshoot: 240 ms for the first block, and 50 ms for later ones (simulated).
+
+**Tests.** `one_distant_upstream_peer_feeds_a_gateway` in `tools/simulator/tests/promises/followers.rs` (6,339 ms before), and `crates/primitives/tests/socket_policy.rs`.

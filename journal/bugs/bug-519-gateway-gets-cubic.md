@@ -1,4 +1,4 @@
-# Bug 519: a gateway with nearby upstream peers collapses under slight loss (open)
+# Bug 519: a gateway with nearby upstream peers collapses under slight loss
 
 **Found by** a language model that wrote none of the code, testing live delivery on real processes.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `Endpoint` calls `use_mesh_bbr` only for `private_peers`, so a gateway's connections have CUBIC below 8 ms.
 
-**Fix.** None yet. Untried: call it for upstream peers and reserved observers too.
+**Fix.** Any connection moves to BBR once it loses packets, whatever its role and round trip. See [the socket policy](../socket-policy.md). On real processes the worst of 12 blocks takes 0.9 s.
 
-**Test.** The expected failure `gateway_is_on_time_on_a_short_lossy_path` in `tools/simulator/tests/promises/followers.rs`: 3,902 ms for the slower of two blocks, with a bound of 5,000, against 718 at 10 ms (simulated). The simulator has its own copy of the rule.
+**Cost.** A short, lossy path of a mesh or a private node has CUBIC for its first 100 to 200 ms of load.
+
+**Tests.** `gateway_is_on_time_on_a_short_lossy_path` in `tools/simulator/tests/promises/followers.rs` (3,902 ms before), and `short_path_has_bbr_only_while_it_loses_packets` in `crates/primitives/tests/socket_policy.rs`.

@@ -1,4 +1,4 @@
-# Bug 520: a rerouted connection has CUBIC for 300 s (open)
+# Bug 520: a rerouted connection has CUBIC for 300 s
 
 **Found by** a language model that wrote none of the code, testing live delivery on real processes.
 
@@ -6,6 +6,9 @@
 
 **Cause.** Each restart of BBR ends in CUBIC while the round trip exceeds twice the kernel's minimum ([bug 32](bug-032-delay-step-lowers-rate.md)), which the kernel keeps for 300 s.
 
-**Fix.** None yet. Untried: reconnect, or return to BBR without further restarts, so that it measures the path itself.
+**Fix.** No socket option resets that minimum. So the sender closes a connection that has lost packets with a stale minimum, 1.5 s after the core has found the path longer, and at most once a minute for each peer. See [the socket policy](../socket-policy.md).
 
-**Test.** The expected failure `returns_to_bbr_within_10_s_of_a_reroute` in `crates/transport/src/bbr.rs` shows the rule, with a bound of 300 s, but not the loss of throughput.
+**Cost.** The new connection starts with a small window, so the block in flight and the next one can still take up to 6 s (simulated).
+
+**Tests.** `lossy_paths_that_lengthen_are_on_time_from_the_third_block_on` in `tools/simulator/tests/estimates.rs`, `asks_for_a_new_connection_only_if_a_longer_path_loses_packets` in `crates/primitives/tests/socket_policy.rs`,
+and `sample_replaces_the_connection_of_an_identity_at_most_once_a_minute` in `crates/peers/tests/rules/dialing.rs`.

@@ -17,7 +17,7 @@ const SUSTAINED_BYTES_PER_S_MAX: u64 = 64 << 10;
 /// What a flooder can write to one connection that nobody reads: a send and a receive buffer of
 /// 4 MiB, which Linux doubles.
 const SOCKET_BUFFER_BYTES: u64 = 16 << 20;
-/// In a fixed mesh the receive buffer is 20 MiB, and holds 40. Only the connection that empties a
+/// In a fixed mesh the receive buffer can be 20 MiB, and hold 40. Only the connection that empties a
 /// relay's budget can fill it: the relay reduces the buffer of every later one at once.
 const MESH_EXTRA_BUFFER_BYTES: u64 = 24 << 20;
 
