@@ -67,6 +67,8 @@ pub(crate) struct Uplink {
     /// Of bulk frames.
     period_sent_bytes: u64,
     policed_period_count: u32,
+    /// The highest rate after a period of this upload with loss. TCP's recovery lowers the later ones.
+    policed_bytes_per_us: f64,
     policer: Option<Policer>,
 }
 
@@ -79,6 +81,7 @@ impl Uplink {
             period_started_at: 0,
             period_sent_bytes: 0,
             policed_period_count: 0,
+            policed_bytes_per_us: 0.0,
             policer: None,
         }
     }
@@ -96,7 +99,7 @@ impl Uplink {
     /// Discards what the current upload has shown, because the next bytes belong to another.
     pub fn restart_upload(&mut self, links: &mut PeerMap<Link>) {
         self.controller.raise_rate(f64::MAX);
-        self.policed_period_count = 0;
+        (self.policed_period_count, self.policed_bytes_per_us) = (0, 0.0);
         self.policer.iter_mut().for_each(Policer::restart_probe);
         for meter in links.values_mut().map(|link| &mut link.delivery) {
             (meter.upload_delivered_bytes, meter.upload_lost_bytes) = (0, 0);
@@ -114,7 +117,7 @@ impl Uplink {
             self.period_sent_bytes += len as u64;
             meter.marker.get_or_insert((meter.sent_bytes, now));
             self.is_active = true;
-            self.policer.iter_mut().for_each(|it| it.record_bytes(len as u64, 0));
+            self.policer.iter_mut().for_each(|it| it.record_send(now, len as u64));
         }
     }
 
@@ -133,9 +136,9 @@ impl Uplink {
         let len = sampled_bytes.saturating_sub(sample.backlog_bytes + meter.delivered_bytes);
         meter.delivered_bytes += len;
         self.controller.record_delivery(len);
-        self.policer.iter_mut().for_each(|it| it.record_bytes(0, len));
         let lost_len = sample.retransmitted_bytes.saturating_sub(meter.retransmitted_bytes);
         meter.retransmitted_bytes = sample.retransmitted_bytes;
+        self.policer.iter_mut().for_each(|it| it.record_delivery(len, lost_len));
         meter.upload_delivered_bytes += len;
         meter.upload_lost_bytes += lost_len;
         // Loss that persists below a policed rate is random, and would lower the rate again and again.
@@ -200,11 +203,15 @@ impl Uplink {
         }
         self.controller.finish_period(now, signal, span_us);
         self.policer.take_if(|it| !it.check_evidence(now, has_shared_loss(links), timing));
-        self.policed_period_count +=
-            u32::from(is_busy && loss_tally.get_signal(QUORUM_MIN) == Signal::Congested);
+        if loss_tally.get_signal(QUORUM_MIN) == Signal::Congested {
+            self.policed_period_count += u32::from(is_busy);
+            let bytes_per_us = GAINS.congested * self.controller.get_capacity_bytes_per_us();
+            self.policed_bytes_per_us = self.policed_bytes_per_us.max(bytes_per_us);
+        }
         if self.policed_period_count >= POLICED_PERIOD_COUNT && has_shared_loss(links) {
-            self.policer = Some(Policer::new(now, self.controller.get_bytes_per_us(), timing));
-            self.policed_period_count = 0;
+            let bytes_per_us = self.controller.get_bytes_per_us().max(self.policed_bytes_per_us);
+            self.policer = Some(Policer::new(now, bytes_per_us, timing));
+            (self.policed_period_count, self.policed_bytes_per_us) = (0, 0.0);
         }
     }
 }

@@ -207,6 +207,45 @@ fn rate_of_a_policer_that_has_ended_returns_during_an_upload_without_end() {
     assert_eq!(fixture.get_uplink_mbit(), 1000);
 }
 
+/// Begins an upload behind a known policer, and returns its rate.
+fn start_policed_upload() -> (Fixture, u32) {
+    let mut fixture = Fixture::new();
+    fixture.run_upload(SECOND_US, PEER_COUNT, PEER_COUNT, Bottleneck::Policer { mbit: 30 });
+    fixture.run_upload(SECOND_US, 0, 0, Bottleneck::RandomLoss);
+    let policed_mbit = fixture.get_uplink_mbit();
+    assert!(policed_mbit < 400, "policed_mbit is {policed_mbit}");
+    fixture.run_upload(PERIOD_US / 2, PEER_COUNT, 0, Bottleneck::RandomLoss);
+    assert!(fixture.get_uplink_mbit() > policed_mbit * 3 / 2, "the upload has no probe");
+    (fixture, policed_mbit)
+}
+
+#[test]
+fn loss_of_a_probe_confirms_the_rate_although_later_bytes_dilute_it() {
+    let (mut fixture, policed_mbit) = start_policed_upload();
+    // A tenth of the probe, which is a fifteenth of the bytes up to its evaluation.
+    let lost_bytes = convert_rate(2 * policed_mbit) as u64 * PERIOD_US / 10;
+    fixture
+        .sockets
+        .iter_mut()
+        .for_each(|it| it.retransmitted_bytes += lost_bytes / PEER_COUNT as u64);
+    let rates_mbit = Vec::from_iter((0..400).map(|_| {
+        fixture.run_upload(TICK_US, PEER_COUNT, 0, Bottleneck::RandomLoss);
+        fixture.get_uplink_mbit()
+    }));
+    assert_eq!(rates_mbit.last(), Some(&policed_mbit));
+    assert!(rates_mbit.iter().any(|it| *it < policed_mbit), "no room is left for retransmissions");
+}
+
+#[test]
+fn upload_that_resumes_after_a_stall_repeats_no_probe() {
+    let (mut fixture, policed_mbit) = start_policed_upload();
+    fixture.sockets.iter_mut().for_each(|it| it.retransmitted_bytes += 2 * CHUNK_LEN as u64);
+    fixture.run_upload(3 * PERIOD_US, PEER_COUNT, 0, Bottleneck::RandomLoss);
+    fixture.run_upload(3 * PERIOD_US, 0, 0, Bottleneck::RandomLoss);
+    fixture.run_upload(PERIOD_US / 2, PEER_COUNT, 0, Bottleneck::RandomLoss);
+    assert_eq!(fixture.get_uplink_mbit(), policed_mbit);
+}
+
 #[test]
 fn random_loss_does_not_confirm_the_rate_of_a_policer() {
     let mut fixture = Fixture::new();
