@@ -39,6 +39,9 @@ pub(crate) struct Topology {
     roster_versions: Vec<u64>,
     sessions: PeerMap<Session>,
     targets: BTreeSet<PublicKey>,
+    /// The configured peers of this node are its sentries.
+    is_private: bool,
+    has_roster_entry: bool,
     /// This node's own producer signs soon.
     is_producer: bool,
     /// This process has started with a known loss. Catch-up must then await every roster node.
@@ -60,6 +63,8 @@ impl Topology {
             roster_versions: Vec::new(),
             sessions: PeerMap::new(),
             targets: BTreeSet::new(),
+            is_private: false,
+            has_roster_entry: false,
             is_producer: false,
             has_lost_data,
             pending_neighbors: BTreeSet::new(),
@@ -81,7 +86,9 @@ impl Topology {
         let admitted = rosters.get_deployed().into_iter().chain(rosters.iter_rosters());
         let versions: Vec<_> = admitted.map(|roster| roster.version).collect();
         // A private node stays a `Mesh`: a dial of any other node would reveal its address.
-        if !config.roster_exchange.is_private && versions != self.roster_versions {
+        self.is_private = config.roster_exchange.is_private;
+        self.has_roster_entry = rosters.find_node(&config.identity).is_some();
+        if !self.is_private && versions != self.roster_versions {
             self.roster_versions = versions;
             self.pending_neighbors.clear();
             self.strategy = match Swarm::new(now, rosters, &config.identity, &config.seed) {
@@ -246,6 +253,12 @@ impl Topology {
             .filter(|identity| !self.targets.contains(identity))
             .for_each(|identity| peers.add_target(now, *identity));
         self.targets = targets;
+        let is_member = |peer: &PeerKey| {
+            let is_listed = peers.get_rosters().find_node(&peers.get_identity(*peer)).is_some();
+            matches!(peers.get_role(*peer), PeerRole::Roster | PeerRole::Configured)
+                && (self.is_private || (self.has_roster_entry && is_listed))
+        };
+        transfers.set_members(self.sessions.keys().filter(is_member).collect());
         let mut changes = Vec::new();
         for ((peer, session), (mut policy, is_neighbor)) in
             self.sessions.iter_mut().zip(self.strategy.plan_links(view))

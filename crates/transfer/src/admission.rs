@@ -4,8 +4,11 @@
 //! clients wait for, and one for which a peer has no other source. No signer and no peer can make it
 //! download without end.
 
+mod fetch_requests;
+
 use std::collections::BTreeMap;
 
+use fetch_requests::FetchRequests;
 use witness_commitment::{Commitment, CommitmentId, PublicKey};
 use witness_commitment_store::BlockId;
 use witness_link::Timing;
@@ -55,6 +58,7 @@ struct Search {
 #[derive(Debug, Default)]
 pub(crate) struct Admission {
     pub missed: MissedWitnesses,
+    pub fetch_requests: FetchRequests,
     /// When each recent commitment became known. Any other is live only after a repeated publish.
     recent: BTreeMap<CommitmentId, Timestamp>,
     /// When each demand expires, and whether a client reads that block.
@@ -287,6 +291,7 @@ impl Admission {
     pub fn expire_entries(&mut self, now: Timestamp, timing: &Timing) {
         self.recent.retain(|_, known_at| now < *known_at + timing.get_idle_us());
         self.missed.expire_latest(now, timing);
+        self.fetch_requests.expire_requests(now, timing);
         self.deferred_queries.retain(|_, queries| {
             queries.retain(|_, queried_at| now < *queried_at + timing.get_idle_us());
             !queries.is_empty()

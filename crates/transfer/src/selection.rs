@@ -28,8 +28,8 @@ fn build_query(link: LinkReport, id: CommitmentId) -> Offer {
     Offer { progress, is_query: true, is_stalled: false }
 }
 
-fn is_whole(chunks: &ChunkSummary, chunk_count: u32) -> bool {
-    chunks.list_words(chunk_count).map(|(_, word)| word.count_ones()).sum::<u32>() == chunk_count
+fn count_chunks(chunks: &ChunkSummary, chunk_count: u32) -> u32 {
+    chunks.list_words(chunk_count).map(|(_, word)| word.count_ones()).sum()
 }
 
 /// The components that one decision reads and changes.
@@ -120,8 +120,8 @@ impl<S: ChunkScheme> Selection<'_, S> {
         let id = offer.progress.id;
         let link = &self.outbox.links[peer];
         let (class, identity) = (link.get_service_class(), link.get_identity());
-        let is_asked = (offer.is_stalled && class != ServiceClass::Spare)
-            || (offer.is_query && class == ServiceClass::Preferred);
+        let is_private_query = offer.is_query && class == ServiceClass::Preferred;
+        let is_asked = is_private_query || (offer.is_stalled && class != ServiceClass::Spare);
         let Some(announcement) = self.store.find_announcement(&id) else {
             if is_asked {
                 self.admission.defer_query(now, peer, id);
@@ -129,14 +129,16 @@ impl<S: ChunkScheme> Selection<'_, S> {
             return false;
         };
         let commitment = &announcement.commitment;
-        let (is_held, is_offered) =
-            (self.table.bodies.is_held(&id), !offer.progress.chunks.is_empty());
+        let is_held = self.table.bodies.is_held(&id);
+        let offered_count = count_chunks(&offer.progress.chunks, commitment.get_chunk_count());
+        let is_whole = offered_count == commitment.get_chunk_count();
         // Nodes that hold the same part of a witness would otherwise restart each other without end.
         let is_admitted = !is_held
             && self.admission.missed.has_attempt(&id, &identity)
-            && is_whole(&offer.progress.chunks, commitment.get_chunk_count())
+            && is_whole
             && self.admit_missed(now, id, commitment);
-        let is_missed = is_admitted || (is_offered && self.admission.is_recent(&id));
+        let is_missed = is_admitted || (offered_count > 0 && self.admission.is_recent(&id));
+        let mut client = peer;
         let is_needed = if is_held {
             offer.is_query || offer.is_stalled
         } else if is_admitted {
@@ -146,24 +148,112 @@ impl<S: ChunkScheme> Selection<'_, S> {
                 false => self.admission.missed.repeat_query(now, id),
             }
             has_room
-        } else if !(is_missed || (is_asked && self.has_room_for_proxy(now, peer))) {
-            false
-        } else if offer.is_query && class == ServiceClass::Preferred {
-            self.admission.admit_private_search(now, identity)
         } else {
-            let Outbox { links, timing, .. } = &*self.outbox;
-            let bytes_per_us = links.get_uplink_bytes_per_us();
-            self.admission.admit_proxy(now, identity, (id, commitment), bytes_per_us, timing)
+            let clients = if is_missed {
+                vec![peer]
+            } else if self.admission.fetch_requests.is_member(peer) {
+                let is_search = self.receive_fetch_request(now, peer, offer, offered_count);
+                Vec::from_iter(is_search.then_some(peer))
+            } else if is_asked {
+                vec![peer]
+            } else if is_whole && self.is_outside_source(peer) {
+                self.list_requesters(id)
+            } else {
+                Vec::new()
+            };
+            let is_fetched_for = |client: &PeerKey| {
+                (is_missed || self.has_room_for_proxy(now, *client))
+                    && self.admit_fetch(
+                        now,
+                        *client,
+                        (id, commitment),
+                        is_private_query && *client == peer,
+                    )
+            };
+            clients.into_iter().find(is_fetched_for).inspect(|it| client = *it).is_some()
         };
         // The query can precede `query_missed`, and a body that only a peer needs is not stored.
         let is_missed =
             is_missed || (is_needed && !is_held && self.admit_missed(now, id, commitment));
-        let client = Some(peer).filter(|_| !is_missed && !self.admission.missed.is_admitted(&id));
-        is_needed
-            && self
-                .table
-                .open_transfer(now, (id, announcement), client, self.store, self.outbox)
-                .is_some()
+        let client = Some(client).filter(|_| !is_missed && !self.admission.missed.is_admitted(&id));
+        if !is_needed {
+            return false;
+        }
+        let requesters = self.list_requesters(id);
+        let Self { admission, table, outbox, store } = self;
+        let Some(transfer) = table.open_transfer(now, (id, announcement), client, store, outbox)
+        else {
+            return false;
+        };
+        for member in requesters {
+            admission.fetch_requests.remove_request(member, &id);
+            // A neighbor gets an invitation, but a member that has dialed this node for a search does not.
+            if !outbox.links[member].get_policy().is_queried() {
+                transfer.availability.add_peer(member);
+            }
+        }
+        true
+    }
+
+    /// Takes an offer of the roster member `peer` for a witness that this node lacks. Returns true if
+    /// this node is to search all of its peers for it.
+    fn receive_fetch_request(
+        &mut self,
+        now: Timestamp,
+        peer: PeerKey,
+        offer: &Offer,
+        offered_count: u32,
+    ) -> bool {
+        let (id, link) = (offer.progress.id, &self.outbox.links[peer]);
+        let requests = &mut self.admission.fetch_requests;
+        if !offer.is_stalled || link.get_service_class() == ServiceClass::Spare {
+            if offered_count > 0 {
+                requests.remove_request(peer, &id);
+            }
+            return false;
+        }
+        let is_search = requests.add_request(now, (peer, id), offered_count, &self.outbox.timing);
+        if !is_search && offer.is_query && requests.try_charge_query(now, link.get_identity()) {
+            let peers = self.outbox.links.list_links().map(|(peer, _)| peer);
+            self.send_queries(
+                now,
+                id,
+                true,
+                peers.filter(|it| self.is_outside_source(*it)).collect(),
+            );
+        }
+        is_search
+    }
+
+    /// Returns true if `peer` may supply witnesses, and roster members cannot dial it.
+    fn is_outside_source(&self, peer: PeerKey) -> bool {
+        let policy = self.outbox.links[peer].get_policy();
+        policy.is_queried()
+            && policy.service_class != ServiceClass::Spare
+            && !self.admission.fetch_requests.is_member(peer)
+    }
+
+    /// Lists the connected roster members that have asked this node to fetch the witness `id`.
+    fn list_requesters(&self, id: CommitmentId) -> Vec<PeerKey> {
+        let members = self.admission.fetch_requests.list_members(id);
+        members.filter(|member| self.outbox.links.find_link(*member).is_some()).collect()
+    }
+
+    /// Returns true if the rates permit a download because of `client`.
+    fn admit_fetch(
+        &mut self,
+        now: Timestamp,
+        client: PeerKey,
+        witness: (CommitmentId, &Commitment),
+        is_private_query: bool,
+    ) -> bool {
+        let Outbox { links, timing, .. } = &*self.outbox;
+        let (identity, bytes_per_us) =
+            (links[client].get_identity(), links.get_uplink_bytes_per_us());
+        match is_private_query {
+            true => self.admission.admit_private_search(now, identity),
+            false => self.admission.admit_proxy(now, identity, witness, bytes_per_us, timing),
+        }
     }
 
     /// Returns how long one of `search_count` searches must have stalled before it gives way.
@@ -245,9 +335,23 @@ impl<S: ChunkScheme> Selection<'_, S> {
 
     fn query_neighbors(&mut self, now: Timestamp, id: CommitmentId) {
         let links = self.outbox.links.list_links().filter(|(_, it)| it.get_policy().is_queried());
-        for peer in links.map(|(peer, _)| peer).collect::<Vec<_>>() {
+        self.send_queries(now, id, false, links.map(|(peer, _)| peer).collect());
+    }
+
+    fn send_queries(
+        &mut self,
+        now: Timestamp,
+        id: CommitmentId,
+        is_stalled: bool,
+        peers: Vec<PeerKey>,
+    ) {
+        for peer in peers {
             let link = self.outbox.links[peer].build_report(now);
-            self.outbox.send_message(now, peer, Message::Offer(build_query(link, id)));
+            self.outbox.send_message(
+                now,
+                peer,
+                Message::Offer(Offer { is_stalled, ..build_query(link, id) }),
+            );
         }
     }
 

@@ -212,7 +212,11 @@ impl<S: ChunkScheme> Node<S> {
                         producer: commitment.producer,
                         height: commitment.height,
                     };
-                    self.topology.report_timeout(now, shortfall);
+                    // Peers do not fetch it for a roster node, so a busy one must dial too.
+                    match self.transfers.lacks_source(&commitment.compute_id()) {
+                        true => self.topology.report_shortfall(now, shortfall),
+                        false => self.topology.report_timeout(now, shortfall),
+                    }
                     self.report_old_stall(now, &commitment);
                 }
             }

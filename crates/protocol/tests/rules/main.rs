@@ -22,6 +22,7 @@ mod peer_isolation;
 mod pinned_sides;
 mod private_nodes;
 mod pulled_origin;
+mod rare_witnesses;
 mod repeated_publishes;
 mod restart;
 mod rollbacks;

@@ -26,6 +26,12 @@ impl<S: ChunkScheme> Transfers<S> {
         transfer.is_some_and(|it| it.is_held_back && it.scatter.is_some())
     }
 
+    /// Returns true if `id` has never been live, and no peer offers a chunk that its download lacks.
+    pub fn lacks_source(&self, id: &CommitmentId) -> bool {
+        let transfer = self.table.find_transfer(id).filter(|it| !it.lifecycle.has_been_live());
+        transfer.is_some_and(|it| !it.availability.has_obtainable_chunk())
+    }
+
     pub fn is_stored(&self, id: &CommitmentId) -> bool {
         self.table.bodies.is_stored(id)
     }
