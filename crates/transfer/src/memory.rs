@@ -20,6 +20,9 @@ use crate::transfer::Transfer;
 
 /// Two large witnesses keep the link busy while one of them waits for its last chunks.
 const BACKGROUND_DOWNLOADS_MAX: u32 = 2;
+/// Concurrent downloads of old witnesses take one part in this many of the cache. More would evict each
+/// other, and the live witnesses before the validator has read them.
+const BACKGROUND_MEMORY_DIVISOR: u64 = 2;
 /// Large bodies that were fetched for one peer, and that it has yet to take. Its further downloads
 /// wait, because they would evict those.
 const UNSERVED_BODIES_MAX: u32 = 2;
@@ -53,15 +56,19 @@ impl<S: ChunkScheme> Table<S> {
         let client = transfer.lifecycle.get_client();
         let is_unserved = |it: &&Transfer| client.is_some_and(|peer| it.is_unserved(peer));
         let unserved = self.list_transfers().iter().filter(is_unserved);
-        let ahead = self.list_transfers_in_memory().filter(|it| {
+        let is_ahead = |it: &&Transfer| {
             it.downloads_before(now, &commitment.producer, &outbox.timing)
                 && !it.lifecycle.is_live()
                 && it.lifecycle.get_class() <= priority.class
-        });
-        let is_admitted =
-            is_below_limit(ahead.map(Transfer::get_chunk_count), BACKGROUND_DOWNLOADS_MAX)
-                && is_below_limit(unserved.map(Transfer::get_chunk_count), UNSERVED_BODIES_MAX)
-                && self.evict_bodies(now, &commitment, priority, store, outbox);
+        };
+        let ahead = || self.list_transfers_in_memory().filter(is_ahead);
+        let progressing = ahead().filter(|it| !it.lifecycle.needs_sources());
+        let ahead_bytes: u64 = progressing.map(|it| it.get_commitment().witness_len).sum();
+        let bytes_max = outbox.memory_cache_bytes / BACKGROUND_MEMORY_DIVISOR;
+        let is_admitted = (ahead_bytes == 0 || ahead_bytes + commitment.witness_len <= bytes_max)
+            && is_below_limit(ahead().map(Transfer::get_chunk_count), BACKGROUND_DOWNLOADS_MAX)
+            && is_below_limit(unserved.map(Transfer::get_chunk_count), UNSERVED_BODIES_MAX)
+            && self.evict_bodies(now, &commitment, priority, store, outbox);
         if is_admitted {
             self.bodies.reserve_body(now, *id, commitment, client.is_some());
         }

@@ -1,6 +1,6 @@
 //! The connections and downloads of a roster after many nodes have restarted, or have lacked CPU time.
 
-use witness_checker::check_history;
+use witness_checker::{Report, check_history};
 use witness_scenario::Plan;
 use witness_simulator::{Options, run_scenario, simulate};
 
@@ -35,18 +35,30 @@ fn nodes_that_all_lack_cpu_time_gain_no_connections_from_timeouts_or_restarts() 
     assert!(count < CONNECTION_COUNT_MAX, "{count}");
 }
 
-/// Bug 246. The restarted nodes read witnesses that only their producers still hold. Those downloads
-/// stall, so their peers fetch the witnesses too, stall likewise, and store none of them.
+/// The restarted nodes read witnesses that only their producers still hold. Memory holds three.
+fn check_restart_on_busy_hosts(seed: u64) -> Report {
+    let scenario = format!(
+        "seed = {seed}
+        chain = {{ block_count = 8, rotation_block_count = 3, witness_kib = [5120] }}
+        groups = [{{ region = 'eu', node_count = 60, uplink_mbit = 1000, downlink_mbit = 1000 }}]
+        hosts = [{{ core_count = 1, cpu_speed = 0.045 }}]
+        relay = {{ memory_cache_mib = 16, disk_cache_mib = 4 }}
+        faults = [{{ kind = 'crash', at_ms = 6050, duration_ms = 3500, nodes.fraction = 0.2 }}]"
+    );
+    check_history(&run_scenario(&Plan::parse(&scenario).unwrap()).unwrap()).unwrap()
+}
+
+/// Bug 246. Duplicates alone make 1.17 copies, and those reads 0.08.
 #[test]
-#[should_panic(expected = "download_ratio is")]
 fn reads_of_evicted_witnesses_on_busy_hosts_do_not_spread_to_other_nodes() {
-    let scenario = "seed = 1
-        chain = { block_count = 8, rotation_block_count = 3, witness_kib = [5120] }
-        groups = [{ region = 'eu', node_count = 60, uplink_mbit = 1000, downlink_mbit = 1000 }]
-        hosts = [{ core_count = 1, cpu_speed = 0.045 }]
-        relay = { memory_cache_mib = 16, disk_cache_mib = 4 }
-        faults = [{ kind = 'crash', at_ms = 6050, duration_ms = 3500, nodes.fraction = 0.2 }]";
-    let report = check_history(&run_scenario(&Plan::parse(scenario).unwrap()).unwrap()).unwrap();
-    let download_ratio = report.usage.download_ratio.unwrap();
+    let download_ratio = check_restart_on_busy_hosts(1).usage.download_ratio.unwrap();
     assert!(download_ratio < 1.35, "download_ratio is {download_ratio}");
+}
+
+/// Bug 571. A live witness that is evicted is downloaded again after the old ones, and takes over 5 s.
+#[test]
+fn old_downloads_of_a_restarted_node_evict_no_unread_live_witness() {
+    for block in check_restart_on_busy_hosts(2).blocks {
+        assert!(block.last_node_ms.is_some_and(|it| it < 4000.0), "{block:?}");
+    }
 }
