@@ -57,6 +57,8 @@ pub struct LinkPolicy {
     pub is_neighbor: bool,
     /// The peer is asked for missing witnesses. Unless it is a neighbor, live ones do not use the link.
     pub is_searched: bool,
+    /// The peer is a roster node, and so dials the holders of a witness itself.
+    pub is_member: bool,
     /// The peer dialed on its own initiative. Faulty nodes can be the majority of such peers.
     pub is_unsolicited: bool,
     /// The peer gets a share of the witnesses that this node scatters.

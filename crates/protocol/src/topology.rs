@@ -39,9 +39,6 @@ pub(crate) struct Topology {
     roster_versions: Vec<u64>,
     sessions: PeerMap<Session>,
     targets: BTreeSet<PublicKey>,
-    /// The configured peers of this node are its sentries.
-    is_private: bool,
-    has_roster_entry: bool,
     /// This node's own producer signs soon.
     is_producer: bool,
     /// This process has started with a known loss. Catch-up must then await every roster node.
@@ -63,8 +60,6 @@ impl Topology {
             roster_versions: Vec::new(),
             sessions: PeerMap::new(),
             targets: BTreeSet::new(),
-            is_private: false,
-            has_roster_entry: false,
             is_producer: false,
             has_lost_data,
             pending_neighbors: BTreeSet::new(),
@@ -86,9 +81,7 @@ impl Topology {
         let admitted = rosters.get_deployed().into_iter().chain(rosters.iter_rosters());
         let versions: Vec<_> = admitted.map(|roster| roster.version).collect();
         // A private node stays a `Mesh`: a dial of any other node would reveal its address.
-        self.is_private = config.roster_exchange.is_private;
-        self.has_roster_entry = rosters.find_node(&config.identity).is_some();
-        if !self.is_private && versions != self.roster_versions {
+        if !config.roster_exchange.is_private && versions != self.roster_versions {
             self.roster_versions = versions;
             self.pending_neighbors.clear();
             self.strategy = match Swarm::new(now, rosters, &config.identity, &config.seed) {
@@ -222,12 +215,14 @@ impl Topology {
         self.next_plan_at
     }
 
-    /// Renews the plan. Returns the `LinkUse` frames that its changes need.
+    /// Renews the plan. Returns the `LinkUse` frames that its changes need. `is_sentry` is true for the
+    /// peers of a private node that have a roster.
     pub fn apply_plan<S: ChunkScheme>(
         &mut self,
         now: Timestamp,
         peers: &mut Peers,
         transfers: &mut Transfers<S>,
+        is_sentry: impl Fn(PeerKey) -> bool,
     ) -> Vec<(PeerKey, LinkUse)> {
         let build_view = |(peer, session): (PeerKey, &Session)| LinkView {
             identity: peers.get_identity(peer),
@@ -253,16 +248,11 @@ impl Topology {
             .filter(|identity| !self.targets.contains(identity))
             .for_each(|identity| peers.add_target(now, *identity));
         self.targets = targets;
-        let is_member = |peer: &PeerKey| {
-            let is_listed = peers.get_rosters().find_node(&peers.get_identity(*peer)).is_some();
-            matches!(peers.get_role(*peer), PeerRole::Roster | PeerRole::Configured)
-                && (self.is_private || (self.has_roster_entry && is_listed))
-        };
-        transfers.set_members(self.sessions.keys().filter(is_member).collect());
         let mut changes = Vec::new();
         for ((peer, session), (mut policy, is_neighbor)) in
             self.sessions.iter_mut().zip(self.strategy.plan_links(view))
         {
+            policy.is_member |= is_sentry(peer);
             if peers.are_forecasts_suspended(now, peer) {
                 (policy.accepts_forecasts, policy.sends_forecasts) = (false, false);
             }

@@ -377,6 +377,7 @@ impl Strategy for Swarm {
             let is_near = region == own_region && is_expected;
             let policy = LinkPolicy {
                 is_neighbor,
+                is_member: self.regions.find_region(&link.identity).is_some(),
                 is_searched: self.search.is_target(&link.identity)
                     || self.archives.is_target(&link.identity),
                 is_unsolicited: !is_own && !self.sample.contains_node(&link.identity),

@@ -2,7 +2,7 @@
 
 use witness_commitment::{Commitment, CommitmentId, VerifiedAnnouncement};
 use witness_commitment_store::{BlockId, CommitmentStore, Relevance};
-use witness_link::ServiceClass;
+use witness_link::{LinkPolicy, ServiceClass};
 use witness_primitives::{PeerKey, Timestamp};
 use witness_wire::{ChunkScheme, ChunkSummary, LinkReport, Message, Offer, Progress};
 
@@ -30,6 +30,11 @@ fn build_query(link: LinkReport, id: CommitmentId) -> Offer {
 
 fn count_chunks(chunks: &ChunkSummary, chunk_count: u32) -> u32 {
     chunks.list_words(chunk_count).map(|(_, word)| word.count_ones()).sum()
+}
+
+/// Returns true if the peer may supply witnesses, and roster members cannot dial it.
+fn is_outside_source(policy: &LinkPolicy) -> bool {
+    policy.is_queried() && !policy.is_member && policy.service_class != ServiceClass::Spare
 }
 
 /// The components that one decision reads and changes.
@@ -151,12 +156,12 @@ impl<S: ChunkScheme> Selection<'_, S> {
         } else {
             let clients = if is_missed {
                 vec![peer]
-            } else if self.admission.fetch_requests.is_member(peer) {
+            } else if self.outbox.links[peer].get_policy().is_member {
                 let is_search = self.receive_fetch_request(now, peer, offer, offered_count);
                 Vec::from_iter(is_search.then_some(peer))
             } else if is_asked {
                 vec![peer]
-            } else if is_whole && self.is_outside_source(peer) {
+            } else if is_whole && is_outside_source(self.outbox.links[peer].get_policy()) {
                 self.list_requesters(id)
             } else {
                 Vec::new()
@@ -214,23 +219,9 @@ impl<S: ChunkScheme> Selection<'_, S> {
         }
         let is_search = requests.add_request(now, (peer, id), offered_count, &self.outbox.timing);
         if !is_search && offer.is_query && requests.try_charge_query(now, link.get_identity()) {
-            let peers = self.outbox.links.list_links().map(|(peer, _)| peer);
-            self.send_queries(
-                now,
-                id,
-                true,
-                peers.filter(|it| self.is_outside_source(*it)).collect(),
-            );
+            self.send_queries(now, id, true, is_outside_source);
         }
         is_search
-    }
-
-    /// Returns true if `peer` may supply witnesses, and roster members cannot dial it.
-    fn is_outside_source(&self, peer: PeerKey) -> bool {
-        let policy = self.outbox.links[peer].get_policy();
-        policy.is_queried()
-            && policy.service_class != ServiceClass::Spare
-            && !self.admission.fetch_requests.is_member(peer)
     }
 
     /// Lists the connected roster members that have asked this node to fetch the witness `id`.
@@ -334,8 +325,7 @@ impl<S: ChunkScheme> Selection<'_, S> {
     }
 
     fn query_neighbors(&mut self, now: Timestamp, id: CommitmentId) {
-        let links = self.outbox.links.list_links().filter(|(_, it)| it.get_policy().is_queried());
-        self.send_queries(now, id, false, links.map(|(peer, _)| peer).collect());
+        self.send_queries(now, id, false, LinkPolicy::is_queried);
     }
 
     fn send_queries(
@@ -343,9 +333,10 @@ impl<S: ChunkScheme> Selection<'_, S> {
         now: Timestamp,
         id: CommitmentId,
         is_stalled: bool,
-        peers: Vec<PeerKey>,
+        is_recipient: fn(&LinkPolicy) -> bool,
     ) {
-        for peer in peers {
+        let links = self.outbox.links.list_links().filter(|(_, it)| is_recipient(it.get_policy()));
+        for peer in links.map(|(peer, _)| peer).collect::<Vec<_>>() {
             let link = self.outbox.links[peer].build_report(now);
             self.outbox.send_message(
                 now,

@@ -266,8 +266,11 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     fn apply_plan(&mut self, now: Timestamp) {
-        for (peer, link_use) in self.topology.apply_plan(now, &mut self.peers, &mut self.transfers)
-        {
+        let Self { config, topology, peers, transfers, roster_exchange, .. } = self;
+        let is_sentry = |peer| {
+            config.roster_exchange.is_private && roster_exchange.find_latest_offer(peer).is_some()
+        };
+        for (peer, link_use) in topology.apply_plan(now, peers, transfers, is_sentry) {
             if self.config.extensions.contains(Extensions::PUSH) {
                 self.send_message(peer, Message::LinkUse(link_use));
             }

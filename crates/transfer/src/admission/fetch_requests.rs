@@ -5,7 +5,7 @@
 //! dial, and downloads what one of them holds. It searches all of its peers only after the member has gained no
 //! chunk for a long time, because the path between that member and a holder may have failed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use witness_commitment::{CommitmentId, PublicKey};
 use witness_link::Timing;
@@ -31,21 +31,11 @@ struct FetchRequest {
 
 #[derive(Debug, Default)]
 pub(crate) struct FetchRequests {
-    members: BTreeSet<PeerKey>,
     requests: BTreeMap<PeerKey, BTreeMap<CommitmentId, FetchRequest>>,
     query_clock: FairClock,
 }
 
 impl FetchRequests {
-    pub fn set_members(&mut self, members: BTreeSet<PeerKey>) {
-        self.requests.retain(|peer, _| members.contains(peer));
-        self.members = members;
-    }
-
-    pub fn is_member(&self, peer: PeerKey) -> bool {
-        self.members.contains(&peer)
-    }
-
     /// Records a request of `member`, which has `offered_count` chunks. Returns true if this node is
     /// to search all of its peers.
     pub fn add_request(

@@ -1,6 +1,5 @@
 //! The downloads and bodies of a range of old witnesses.
 
-use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use witness_commitment::{CHUNK_LEN, CommitmentId};
@@ -66,11 +65,6 @@ fn assume_offers<S: ChunkScheme>(
 }
 
 impl<S: ChunkScheme> Transfers<S> {
-    /// Takes the peers that dial the holders of an old witness themselves, as roster members do.
-    pub fn set_members(&mut self, members: BTreeSet<PeerKey>) {
-        self.admission.fetch_requests.set_members(members);
-    }
-
     /// Opens the download of `block` as a demanded one, and returns false if there is no room. Each of
     /// `holders` counts as having offered the whole witness, and the neighbors are queried only after a
     /// stall. Without `holders`, they are queried at once. Call [`Self::update_priorities`] next.
