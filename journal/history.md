@@ -98,7 +98,6 @@ the pages of the load. Without those reports, and with `malloc_trim`, it takes 2
 
 ## What is left
 
-- After the first 16,000 witnesses of a range, the reader counts about 40 bytes of its peers' frames as useless for each. That has not been traced.
 - A joining node reaches 131,072 heights back, the size of the commitment store, and a schedule holds 65,536 turns. An archive keeps all its commitments in memory, 1.6 KiB each.
 - One connection carries about 40 MB/s at a round trip of 100 ms, the limit of its socket buffer, and 64 small witnesses per round trip.
 - No range has run between hosts.

@@ -28,6 +28,9 @@ const BACKLOG_ANNOUNCEMENT_COUNT: u32 = 8192;
 const PROVISIONAL_BYTES_MAX: u64 = 128 * KIB;
 /// A sent chunk pays for one part in this many of its length: several frames for a full chunk.
 const PROVISIONAL_REFUND_DIVISOR: u64 = 64;
+/// A useful chunk pays for routine frames of one part in this many of its length, such as the offer
+/// that follows it in a range of thousands of witnesses a second.
+const CONTROL_REFUND_DIVISOR: u64 = 64;
 /// A sent chunk pays for forecasts of one part in this many of its length. A client's reports on 60 MiB
 /// take about 20 KB.
 const FORECAST_REFUND_DIVISOR: u64 = 2048;
@@ -209,6 +212,7 @@ impl Account {
     pub fn record_useful_chunk(&mut self, now: Timestamp, len: u64) {
         self.counters.useful_bytes_received += len;
         self.flood_cap.refund_bytes(len / 2);
+        self.control.refund(len / CONTROL_REFUND_DIVISOR);
         let earned_bytes = self.earned_bytes + len / 2;
         self.earned_bytes = earned_bytes.min(EARNED_BYTES_MAX);
         if self.is_wasted_budget_exhausted(now) {

@@ -285,3 +285,17 @@ fn banned_target_is_dialed_only_after_its_ban() {
     assert_eq!(host.answer_dials(2 * SECOND_US, |_| true), 0);
     assert_eq!(host.answer_dials(SECOND_US, |_| true), 1);
 }
+
+/// A holder follows about every second small witness of a range with an offer, which arrives too late.
+#[test]
+fn useful_chunks_pay_for_the_routine_frames_of_a_long_range() {
+    let (mut host, peer) = start_connected();
+    for _ in 0..64_000 {
+        host.peers.record_useful_chunk(host.now, peer, 10 * KIB);
+        host.peers.charge_frame(host.now, peer, 120, FrameClass::Control);
+    }
+    assert_eq!(
+        (host.take_outputs(), host.peers.sum_counters().useless_bytes_received),
+        (vec![], 0)
+    );
+}
