@@ -33,6 +33,12 @@ The close at 15 MiB broke the promise that honest servers are never disconnected
 | Requests and push credit together fit into the ledger | `late_replies_that_overtake_others_leave_the_second_server_its_credit` failed. The 6 MiB of push credit were never used and never ended, so after 8.5 MiB of duplicates nothing was left for requests |
 | **The same, and unused push credit is lowered** | Chosen. It counts as lower once a frame shows that the peer has had the report. A push within the former limit is still no offense |
 
+The mean of the worst blocks went from 1,240 to 1,234 ms in `mesh/busiest-faulty` (8 paired seeds), and from 1,386 to 1,333 ms in `hosts/97/mesh-faults` (4). That is simulated, within the noise,
+and includes one change of the memory limits.
+
+The sum is not exact. The planner learns of the other requests with the peer's next frame, and the only source of a mesh node may use its earned credit before the lower push limit is confirmed.
+The 1 MiB between the credit and the pause covers that in the tests. Beyond it, reads would pause. Limiting `open_count_max` in the planner by the link's count of all open requests would make it exact.
+
 Sent chunks refunded 1/64 of their length to any kind of byte, and the ledger saved the rest. No refund at all is impossible: a reader of witnesses of one chunk at 1 Gbit/s sends about 200 KB/s of requests (computed), and the cap is 64 KiB/s.
 0.5.0 permitted those too, by its provisional budget, although its promise did not say so. Now a sent chunk refunds only offers and requests that have already arrived, at most 384 bytes.
 
