@@ -51,6 +51,7 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [dropped-limits](dropped-limits.md) | The margins that the first core's tests guarded, and today's tests do not |
 | [peers](peers.md), [handshake-admission](handshake-admission.md) | Connection slots, dial backoff and byte budgets |
 | [broken-connections](broken-connections.md) | The kernel's progress decides when a connection is replaced; small segments; clones |
+| [fetches-for-members](fetches-for-members.md) | A roster member dials the holders of an old witness, and other members fetch only what it cannot reach |
 | [mass-restarts](mass-restarts.md) | A start costs the same in any roster, and a node that lacks a core adds no connections |
 | [roster-distribution](roster-distribution.md) | Signed rosters and addresses; observers |
 | [bans](bans.md) | A banned peer is one that is down; finality ends a removed node's admission; a roster is edited as a draft |

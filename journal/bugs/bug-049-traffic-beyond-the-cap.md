@@ -52,7 +52,7 @@ after a few duplicates, and lose its open window. That was [built later, and und
 
 ## Searches (open)
 
-Every node that a search reaches downloads the body, at the lowest priority and within a rate limit. A search spreads only through nodes that have no
+[Roster members](../fetches-for-members.md) now dial the holders instead. In a fixed mesh, every node that a search reaches downloads the body, at the lowest priority and within a rate limit. A search spreads only through nodes that have no
 holder among their neighbors. In one attempt, a node requested chunks only while a peer that had asked for them was not ahead of it. That spared a leaf,
 but in a mesh of eight with cycles all seven still downloaded the body, because nodes beside the path ask each other. It was undone. Ending a download when its requester withdraws would let a faulty peer end the search of another reader, and
 fetching along one path needs a new frame. `search_downloads_the_body_only_on_the_path_to_its_holder` is expected to fail.

@@ -1,7 +1,5 @@
 # Bug 246: After 200 restarts, 1,000 relays that share 32 cores fall behind
 
-**Open, in part.**
-
 **Found by** a language model repeating the run of [bug 75](bug-075-slow-producer-on-1000-hosts.md) with 1,000 processes on one machine.
 
 **How it shows.** The roster has three regions on loopback, `memory_cache_mib = 16`, and 12 blocks. A fifth of the nodes pause at 6.05 s, and a fifth crash at 12.05 s, each for 3.5 s.
@@ -31,5 +29,5 @@ In the same conditions, three blocks of `9b6254a` missed one or two. Computing p
 **Since 0.5.0.** With [Catch-up by segment](../catch-up-by-segment.md), a reply changes only its sender's share of the tally, and the expected failure passes. That did not cure the run: repeated with 1,000 relays, it still collapsed.
 [Mass restarts](../mass-restarts.md) has the feedback loops and their fixes. 600 relays on 32 EPYC cores are now on time, 800 are late after the restarts, and 1,000 exceed that machine without any fault.
 
-**What is left.** The relays of that run have no room for a witness on disk. When a busy node reads a witness that only its producer still holds, its peers [fetch it too](../mass-restarts.md#peers-fetch-what-a-stalled-node-reads), and so do theirs.
-The expected failure is `reads_of_evicted_witnesses_on_busy_hosts_do_not_spread_to_other_nodes` in `tools/simulator/tests/promises/restarts.rs`.
+**The last cause.** The relays of that run have no room for a witness on disk. When a busy node read a witness that only its producer still held, its peers fetched it too, and so did theirs.
+That is [bug 570](bug-570-stalled-read-recruits-roster.md). [Fetches for roster members](../fetches-for-members.md#real-processes) has the runs after its fix.

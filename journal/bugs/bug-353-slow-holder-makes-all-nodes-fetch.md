@@ -21,6 +21,6 @@ If a fetch for a peer never asked further, a holder three hops away would stay h
 
 **Cost.** If no queried node holds the witness, a faulty holder just above the lower limit makes a read take 24 s, or 64 times its link time. It was 6 s, or 16 times.
 
-**Open.** An honest holder below the lower limit looks like a faulty one, so other nodes still fetch its witness.
+**Open in fixed meshes.** An honest holder below the lower limit looks like a faulty one, so other nodes still fetch its witness. [Roster members](../fetches-for-members.md) no longer do.
 
 **Tests.** `read_from_a_slow_honest_holder_makes_no_other_node_fetch` in `crates/protocol/tests/rules/false_claims.rs`. The expected failure there is `read_from_an_honest_holder_with_2_mbit_makes_no_other_node_fetch`.
