@@ -6,7 +6,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use rand::Rng;
-use witness_link::Link;
+use witness_link::{INBOUND, Link};
 use witness_primitives::{PeerKey, PeerMap, SECOND_US, Timestamp};
 
 use super::history::RecipientHistory;
@@ -19,10 +19,10 @@ pub const RECIPIENT_COUNT_MAX: usize = 48;
 const RECIPIENT_COUNT_MIN: usize = 24;
 /// Each recipient costs the origin its offers, so a small witness has one for this many chunks.
 const CHUNKS_PER_RECIPIENT: usize = 8;
-/// After this many failures, the standby peers may have failed too.
-const MASS_FAILURE_COUNT: usize = 16;
-/// So they may if this many chunks for each recipient are acknowledged and do not spread.
-const MASS_WITHHELD_CHUNKS: usize = 2;
+/// Once this many recipients have failed or stalled, the standby peers may have too.
+pub(super) const MASS_FAILURE_COUNT: usize = 16;
+/// The origin's own queue lengthens each round trip of TCP. A chunk may wait this many for a congestion window.
+const BACKLOG_ROUND_TRIPS: u64 = 2;
 /// A peer that has failed is drawn last for this many deadlines.
 const FAILURE_MEMORY_DEADLINES: u64 = 20;
 /// A running peer sends some frame within this time.
@@ -42,7 +42,7 @@ pub(super) struct Assignment {
     /// The chunk has spread at this holder count.
     pub holder_count: u16,
     /// The recipient was asked to push the chunk on.
-    needs_push: bool,
+    pub needs_push: bool,
     acknowledged_at: Option<Timestamp>,
 }
 
@@ -58,8 +58,13 @@ enum State {
 #[derive(Debug)]
 pub(super) struct Recipient {
     pub assignments: VecDeque<Assignment>,
-    /// Its acknowledgement is overdue, so a chunk for it would take the uplink from the others.
+    /// It is silent, or its acknowledgement is overdue, so a chunk for it would take the uplink from the others.
     pub is_suspended: bool,
+    /// It has stopped sending offers while it owes an acknowledgement. A backlog in the origin's own
+    /// host delays acknowledgements, but not the offers of other chunks.
+    is_silent: bool,
+    /// A chunk that it has acknowledged has not spread in time.
+    is_withholding: bool,
     /// One of its chunks has spread.
     has_forwarded: bool,
     /// It has sent `Withdraw` since the previous round.
@@ -72,6 +77,11 @@ impl Recipient {
     /// together with its predecessor.
     pub fn awaits_proof(&self) -> bool {
         matches!(self.state, State::Unproven(_)) && !self.assignments.is_empty()
+    }
+
+    /// Returns true if it has not failed yet, but probably will. Unlike a failure, that can end.
+    fn is_stalled(&self) -> bool {
+        self.state != State::Failed && (self.is_silent || self.is_withholding)
     }
 
     pub fn is_working(&self) -> bool {
@@ -293,6 +303,7 @@ impl Recipients {
         let doubted_before = (self.dial_times.map(|(first_at, _)| first_at))
             .filter(|_| self.has_false_claim && self.failure_count >= MASS_FAILURE_COUNT);
         let mut doubted_peers = Vec::new();
+        let backlog_us = BACKLOG_ROUND_TRIPS * self.get_queue_us();
         let empty_exchange = Exchange::default();
         let majority_count = self.members.len() / 2;
         for (peer, recipient) in &mut self.members {
@@ -308,17 +319,35 @@ impl Recipients {
                     && holder_count >= it.holder_count
                     && usize::from(holder_count) >= count_min
             };
+            let get_pause_us = |it: &Assignment| self.paused_us - it.paused_us;
+            let unacknowledged =
+                recipient.assignments.iter().find(|it| !exchange.has_chunk(it.index));
+            // A peer offers nothing until the commitment is on its disk.
+            recipient.is_silent = exchange.get_offered_count() > 0
+                && unacknowledged.is_some_and(|it| {
+                    let received_at = link.get_heard_time() + link.get_queue_delay_us(INBOUND);
+                    let expected_at = received_at.max(it.sent_at + link.get_rtt_us());
+                    now > expected_at + margin_us + get_pause_us(it)
+                });
             while let Some(assignment) = recipient.assignments.pop_front_if(has_spread) {
                 let age_us = get_age_us(&assignment).min(timing.deadline_us);
                 record.delay_us += (age_us as f64 - record.delay_us) * SAMPLE_WEIGHT;
-                if assignment.needs_push {
+                // If only new recipients could confirm the chunk, `age_us` is the length of the outage.
+                if assignment.needs_push && !recipient.is_silent {
                     self.spread_delays.add_delay(age_us);
                     (recipient.state, recipient.has_forwarded) = (State::Working, true);
                 }
             }
-            let is_late = recipient.assignments.front().is_some_and(|it| {
-                it.needs_push && get_age_us(it) > timeout_us + (self.paused_us - it.paused_us)
+            // `timeout_us` is no limit for this: while most recipients trickle, it follows their delays.
+            recipient.is_withholding = recipient.assignments.iter().any(|it| {
+                let is_overdue = |time| now > time + 2 * margin_us + get_pause_us(it);
+                it.needs_push
+                    && it.acknowledged_at.is_some_and(is_overdue)
+                    && availability.get_holder_count(it.index) < it.holder_count
             });
+            let timeout_us = timeout_us + if recipient.is_silent { 0 } else { backlog_us };
+            let is_late = (recipient.assignments.front())
+                .is_some_and(|it| it.needs_push && get_age_us(it) > timeout_us + get_pause_us(it));
             let is_false_claim = (exchange.get_completion_time())
                 .is_some_and(|it| it < first_pass_end.saturating_add(link.get_rtt_us() * 3 / 4));
             let is_doubted = exchange.is_complete()
@@ -367,17 +396,17 @@ impl Recipients {
         let time = if 2 * overdue_count <= due_times.len() { now } else { self.drained_at };
         self.members.values_mut().for_each(|recipient| recipient.is_suspended = false);
         for (peer, due_at) in due_times {
-            self.members[peer].is_suspended = time > due_at;
+            self.members[peer].is_suspended = time > due_at || self.members[peer].is_silent;
         }
     }
 
-    /// Counts the members that have not failed, and those of them that are not `State::Unproven`.
+    /// Counts the members that have not failed, and those of them that are neither unproven nor stalled.
     fn count_members(&self, context: &ScatterContext) -> (usize, usize) {
         let members = self.members.iter().filter(|(peer, _)| is_target(&context.links[*peer]));
-        members.fold((0, 0), |(count, working_count), (_, Recipient { state, .. })| {
+        members.fold((0, 0), |(count, working_count), (_, it)| {
             (
-                count + usize::from(*state != State::Failed),
-                working_count + usize::from(*state == State::Working),
+                count + usize::from(it.state != State::Failed),
+                working_count + usize::from(it.is_working() && !it.is_stalled()),
             )
         })
     }
@@ -430,6 +459,8 @@ impl Recipients {
             let recipient = Recipient {
                 assignments: VecDeque::new(),
                 is_suspended: false,
+                is_silent: false,
+                is_withholding: false,
                 has_forwarded: false,
                 has_withdrawn: false,
                 state,
@@ -451,27 +482,15 @@ impl Recipients {
         }
     }
 
-    /// Counts the chunks that have not spread although their recipients have acknowledged them.
-    /// `spread_delays` is no measure for that: while most recipients trickle, it has only their delays.
-    fn count_withheld_chunks(&self, now: Timestamp, context: &ScatterContext) -> usize {
-        let is_withheld = |it: &&Assignment| {
-            let timeout_us = 2 * context.get_margin_us() + (self.paused_us - it.paused_us);
-            it.needs_push
-                && it.acknowledged_at.is_some_and(|time| now > time + timeout_us)
-                && context.availability.get_holder_count(it.index) < it.holder_count
-        };
-        self.members.values().flat_map(|it| &it.assignments).filter(is_withheld).count()
-    }
-
     /// Returns true if the strategy should now dial further nodes.
     pub fn take_dial_request(&mut self, now: Timestamp, context: &ScatterContext) -> bool {
         let Some(count_max) = self.count_max else { return false };
         let (count, working_count) = self.count_members(context);
         let is_due = match self.dial_times {
             None => {
-                self.failure_count >= MASS_FAILURE_COUNT
-                    || 2 * count < count_max
-                    || self.count_withheld_chunks(now, context) >= MASS_WITHHELD_CHUNKS * count_max
+                let stalled_count = self.members.values().filter(|it| it.is_stalled()).count();
+                self.failure_count + stalled_count >= MASS_FAILURE_COUNT
+                    || 2 * count.saturating_sub(stalled_count) < count_max
             }
             // After a mass failure, the standby peers that replace the members have probably failed too.
             Some((_, last_at)) => {

@@ -168,8 +168,9 @@ impl Repeats {
             return;
         }
         let assignments = recipients.list_members().flat_map(|(_, it)| &it.assignments);
+        // An optional repeat may never be confirmed, so it must not make its chunk a lost one.
         let unconfirmed: ChunkSet = assignments
-            .filter(|it| availability.get_holder_count(it.index) < it.holder_count)
+            .filter(|it| it.needs_push && availability.get_holder_count(it.index) < it.holder_count)
             .map(|it| it.index)
             .collect();
         let (needed, holder_count_min) =

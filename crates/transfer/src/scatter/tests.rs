@@ -10,6 +10,7 @@ use witness_link::LinkPolicy;
 use witness_primitives::{MILLISECOND_US, SECOND_US, get_visit_count};
 use witness_wire::{ChunkSummary, LinkReport, Progress};
 
+use super::recipients::MASS_FAILURE_COUNT;
 use super::*;
 
 const CHUNK_COUNT: u32 = 640;
@@ -19,6 +20,9 @@ const SPREAD_US: u64 = 30 * MILLISECOND_US;
 #[derive(Clone, Copy, PartialEq)]
 enum Behavior {
     Honest,
+    /// An honest peer whose chunks wait this many microseconds in the origin's host.
+    Delayed(u64),
+    /// Forwards only the chunks that it was sent before `Origin::paused_at`.
     Paused,
     /// Acknowledges its own chunks, and forwards none from this index on.
     DroppingFrom(u32),
@@ -42,6 +46,7 @@ struct Origin {
     /// The time, recipient and index of each chunk that was sent.
     sends: Vec<(Timestamp, PeerKey, u32)>,
     dial_count: usize,
+    paused_at: Timestamp,
     /// No later witness and no request needs the uplink, and the scatter has not finished.
     is_uplink_idle: bool,
     /// The visits of peers in all calls of `select_chunk`, and in all rounds.
@@ -61,6 +66,7 @@ impl Origin {
             scatter: Scatter::new(0, CHUNK_COUNT, false),
             sends: Vec::new(),
             dial_count: 0,
+            paused_at: 0,
             is_uplink_idle: false,
             visit_counts: [0; 2],
         };
@@ -104,10 +110,9 @@ impl Origin {
             let is_forwarded = match self.keys[peer] {
                 Behavior::Honest => true,
                 Behavior::DroppingFrom(first_index) => index < first_index,
-                Behavior::Paused
-                | Behavior::Lying
-                | Behavior::Colluding
-                | Behavior::Withdrawing => false,
+                Behavior::Delayed(delay_us) => sent_at + delay_us + SPREAD_US <= self.now,
+                Behavior::Paused => sent_at + SPREAD_US <= self.paused_at,
+                Behavior::Lying | Behavior::Colluding | Behavior::Withdrawing => false,
             };
             is_forwarded && sent_at + SPREAD_US <= self.now
         };
@@ -117,7 +122,9 @@ impl Origin {
     fn receive_offers(&mut self) {
         let spread_indexes = self.list_spread_chunks();
         for peer in self.list_recipients() {
-            let own = self.sends.iter().filter(|it| it.1 == peer).map(|it| it.2);
+            let delay_us = if let Behavior::Delayed(it) = self.keys[peer] { it } else { 0 };
+            let own = self.sends.iter().filter(|it| it.1 == peer && it.0 + delay_us <= self.now);
+            let own = own.map(|it| it.2);
             let chunks = match self.keys[peer] {
                 Behavior::Paused => continue,
                 Behavior::Withdrawing => {
@@ -171,11 +178,20 @@ impl Origin {
         }
     }
 
-    /// Returns the ms until every chunk has spread, or 1,500. A dial request connects honest peers.
+    fn pause_peers(&mut self) {
+        self.paused_at = self.now;
+        self.keys.values_mut().for_each(|it| *it = Behavior::Paused);
+    }
+
     fn finish_witness(&mut self) -> u64 {
+        self.run_witness(self.timing.deadline_us)
+    }
+
+    /// Returns the ms until every chunk has spread, or `timeout_us` has passed. A dial request connects honest peers.
+    fn run_witness(&mut self, timeout_us: u64) -> u64 {
         let started_at = self.now;
         while self.list_spread_chunks().len() < CHUNK_COUNT as usize
-            && self.now < started_at + self.timing.deadline_us
+            && self.now < started_at + timeout_us
         {
             self.now += ROUND_US;
             if self.now.is_multiple_of(10 * ROUND_US) {
@@ -302,6 +318,47 @@ fn false_claims_without_a_replacement_do_not_count_as_a_majority() {
         origin.run_round();
     }
     assert_eq!(origin.availability.get_majority_completion(), None);
+}
+
+#[test]
+fn new_connections_take_over_soon_after_a_pause_in_mid_block() {
+    for pause_ms in [100, 200, 300] {
+        let mut origin = Origin::new(2 * RECIPIENT_COUNT_MAX);
+        origin.run_witness(pause_ms * MILLISECOND_US);
+        origin.pause_peers();
+        origin.run_witness(100 * MILLISECOND_US);
+        assert_eq!(origin.dial_count, 1, "pause_ms is {pause_ms}");
+        let (_, peer, _) = origin.sends.last().unwrap();
+        assert!(origin.keys[*peer] == Behavior::Honest, "pause_ms is {pause_ms}");
+    }
+}
+
+#[test]
+fn recipients_that_resume_after_a_short_pause_get_chunks_again() {
+    let mut origin = Origin::new(2 * RECIPIENT_COUNT_MAX);
+    let recipients = origin.list_recipients();
+    let peer = *recipients.first().unwrap();
+    origin.run_witness(100 * MILLISECOND_US);
+    (origin.keys[peer], origin.paused_at) = (Behavior::Paused, origin.now);
+    origin.run_witness(90 * MILLISECOND_US);
+    assert!(origin.scatter.recipients.list_members().any(|(_, it)| it.is_suspended));
+    origin.keys[peer] = Behavior::Honest;
+    let resumed_at = origin.now;
+    origin.finish_witness();
+    assert_eq!((origin.list_recipients(), origin.dial_count), (recipients, 0));
+    assert!(origin.sends.iter().any(|it| it.0 > resumed_at && it.1 == peer));
+}
+
+#[test]
+fn backlog_of_the_origin_fails_no_recipient() {
+    let mut origin = Origin::new(2 * RECIPIENT_COUNT_MAX);
+    let recipients = origin.list_recipients();
+    for (position, peer) in recipients.iter().enumerate() {
+        let delay_ms = if position < MASS_FAILURE_COUNT { 400 } else { 100 };
+        origin.keys[*peer] = Behavior::Delayed(delay_ms * MILLISECOND_US);
+    }
+    origin.finish_witness();
+    assert_eq!((origin.list_recipients(), origin.dial_count), (recipients, 0));
 }
 
 #[test]
