@@ -23,3 +23,16 @@ Both came from keeping large or frequent commits away from a live block's commit
 A start must not undo a later call. So the first commit has every header that corrects a stored or a pending one: a stored header of the same block is then equal or later, and stays.
 The start raises the finality through the core, after the node knows whether it is an archive.
 The first version of the staging removed its rows when its task was dropped, which a stop does too.
+
+## Cost
+
+One machine under a load of about 60 on 32 cores, three alternating runs each, before and after both changes. The client is a Python script.
+
+| | Before | After |
+|---|--:|--:|
+| A post of one header on a shared ext4 disk, median of 300 | 1.4, 1.4, 1.4 ms | 6.8, 6.7, 6.5 ms |
+| The same, slowest 1% | 5.2, 6.9, 6.0 ms | 14.7, 11.5, 14.9 ms |
+| The same on a RAM disk, median | 1.7, 1.4, 1.1 ms | 2.4, 1.8, 1.8 ms |
+| The slowest live post beside a view of 100,000 headers, RAM disk | 71, 55, 52 ms | 56, 78, 60 ms |
+
+A commitment that arrives during a header's commit waits for the rest of it. That was not measured, and matters most where many relays share one disk.
