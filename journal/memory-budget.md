@@ -15,7 +15,7 @@ queued actions 7. The resident heap is about twice that. So half of it is free p
 | **Measure the resident heap, and give the witnesses the rest** | 90,000 blocks: 650 to 468 MiB. A slow disk: 516 to 398, mostly from counting the queue correctly |
 
 **Design** (`crates/relay/src/api/memory_budget.rs`). The total is `memory_cache_mib` and 256 MiB, of which 48 are for the code and for growth between two measurements.
-A thread reads `/proc/self/statm` every 20 to 250 ms, depending on the free part. As the heap or the imports grow, the write queue shrinks from 128 to 64 MiB,
+A thread reads `/proc/self/statm` every 10 to 250 ms, depending on the free part. As the heap or the imports grow, the write queue shrinks from 128 to 64 MiB,
 and then the cache to half of its size. The pool unmaps what they no longer need. A heap above 96 MiB is trimmed, for at most 0.5% of the time.
 
 An embedded relay has no such thread, because the process's heap is the validator's.

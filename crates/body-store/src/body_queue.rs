@@ -34,6 +34,10 @@ const BACKLOG_BYTES: u64 = 32 << 20;
 /// reserve.
 const FILE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
+/// Writes go first, so a slow disk would starve the repairs and the check. Once in each
+/// `FILE_CHECK_INTERVAL`, those go first for this long.
+const MAINTENANCE_DURATION: Duration = Duration::from_millis(100);
+
 struct Write {
     commitment: Commitment,
     chunks: Vec<VerifiedChunk>,
@@ -332,15 +336,18 @@ impl BodyQueue {
     pub fn run_writer(&self) {
         let mut check_at = Instant::now() + FILE_CHECK_INTERVAL;
         let (mut scan, mut scrub) = (FileScan::default(), Scrub::default());
+        let mut maintenance_at: Option<Instant> = None;
         loop {
             let (mut jobs, now) = (self.jobs.lock(), Instant::now());
             let write_at = jobs.writes.front().map(|write| write.due_at);
+            let has_maintenance = maintenance_at.is_some_and(|at| now < at + MAINTENANCE_DURATION)
+                && (check_at <= now || jobs.repairs.get_due_time().is_some_and(|at| at <= now));
+            let is_write_due =
+                write_at.is_some_and(|at| at <= now) || is_backlog(jobs.writes.iter().skip(1));
             if let Some(permit) = jobs.removals.pop() {
                 drop(jobs);
                 permit.delete_file(&self.cache.directory);
-            } else if (jobs.is_closed
-                || write_at.is_some_and(|at| at <= now)
-                || is_backlog(jobs.writes.iter().skip(1)))
+            } else if (jobs.is_closed || (is_write_due && !has_maintenance))
                 && let Some(write) = jobs.writes.pop_front()
             {
                 jobs.running_write = Some(write.commitment);
@@ -354,6 +361,9 @@ impl BodyQueue {
                     self.jobs.lock().repairs.schedule_retry(id, Duration::ZERO);
                 }
                 self.jobs.lock().running_write = None;
+                if maintenance_at.is_none_or(|at| at.elapsed() >= FILE_CHECK_INTERVAL) {
+                    maintenance_at = Some(Instant::now());
+                }
             } else if jobs.is_closed {
                 drop(jobs);
                 return self.update_markers();

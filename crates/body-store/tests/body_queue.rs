@@ -563,6 +563,19 @@ fn slow_disk_holds_at_most_128_mib_beside_the_memory_cache_and_drops_an_own_body
     store.assert_reports([Report::Stored(1), Report::Stored(2)]);
 }
 
+#[test]
+fn backlog_of_writes_does_not_starve_the_repair_of_an_own_body() {
+    let (root, own) = (tempfile::tempdir().unwrap(), Body::build(9, OWN_KEY));
+    let store = Store::open_as(root.path(), Role::Cache, CacheLimits::default());
+    let queue_write = build_large_writer(&store);
+    let barrier = block_writer(&store, || store.receive_body(&Body::build(1, OTHER_KEY)));
+    (2..=3).for_each(|height| queue_write(height, OTHER_KEY));
+    store.core.lock().announcements.insert(own.id, own.announcement);
+    store.queue.queue_repairs([own.id], Duration::ZERO);
+    barrier.wait();
+    store.assert_reports([Report::Stored(1), Report::Demanded(9)]);
+}
+
 /// Returns true if a write waits for a running commit, with a large body of `key` queued behind it.
 fn is_backlog_waiting_for_commit(role: Role, retention_blocks: Option<u32>, key: [u8; 32]) -> bool {
     let root = tempfile::tempdir().unwrap();

@@ -96,6 +96,16 @@ impl EngineHandle {
         self.lock_engine(|engine| query(engine.get_node()))
     }
 
+    /// Like [`Self::query_node`], but returns `None` if the lock stays held for `timeout`.
+    pub(crate) fn try_query_node<T>(
+        &self,
+        timeout: std::time::Duration,
+        query: impl FnOnce(&RelayNode) -> T,
+    ) -> Option<T> {
+        let engine = self.engine.try_lock_for(timeout)?;
+        (!self.threads.has_panicked()).then(|| query(engine.get_node()))
+    }
+
     pub(crate) fn get_label(&self, identity: PublicKey) -> PeerLabel {
         self.query_node(|node| node.get_label(identity))
     }

@@ -23,8 +23,8 @@ const QUEUED_BYTES_MIN: usize = QUEUED_BYTES_MAX as usize / 2;
 const STEP_BYTES: usize = 8 * MIB;
 
 /// The next measurement is due when a heap that grows at this rate would reach the limit.
-const GROWTH_BYTES_PER_MS: usize = MIB / 2;
-const INTERVAL_MS_MIN: usize = 20;
+const GROWTH_BYTES_PER_MS: usize = MIB;
+const INTERVAL_MS_MIN: usize = 10;
 const INTERVAL_MS_MAX: usize = 250;
 
 /// A larger heap is trimmed. That blocks allocations, so it takes one part in `TRIM_TIME_DIVISOR` of the time.
@@ -84,14 +84,19 @@ impl Budget {
             };
             let import_bytes = api.upload_budget.imports.get_reserved_bytes();
             let shares = self.compute_shares(usage.heap_bytes, import_bytes, cached_bytes);
-            // The call that grows the heap may hold the core's lock, so this comes first.
             limit_pool(shares.pool_bytes);
+            // The call that grows the heap may hold the core's lock, and the pool must shrink meanwhile.
+            let timeout = Duration::from_millis(INTERVAL_MS_MIN as u64);
+            let Some(bytes) = engine.try_query_node(timeout, |node| node.get_cached_bytes()) else {
+                interval_ms = 1;
+                continue;
+            };
+            cached_bytes = bytes as usize;
             if std::mem::replace(&mut cache_bytes, shares.cache_bytes) != shares.cache_bytes {
                 tracing::debug!(cache_bytes, usage.heap_bytes, "resizing the memory cache");
                 engine.update_node(|node, now| node.resize_memory_cache(now, cache_bytes as u64));
             }
             api.relay.body_queue.set_queued_bytes_max(shares.queued_bytes as u64);
-            cached_bytes = engine.query_node(|node| node.get_cached_bytes()) as usize;
 
             let now = Instant::now();
             if usage.heap_bytes >= TRIMMED_HEAP_BYTES_MIN && now >= trim_at {
