@@ -107,4 +107,4 @@ Three alternating runs of a standalone relay, which published and read a small b
 | One step | 526 to 579 | 528 to 579 |
 | Steps of 1,024 | 27 to 39 | 641 to 874 |
 
-`PUT /v1/chain` stays one step, because a view is applied whole or not at all.
+`PUT /v1/chain` at first stayed one step, and now takes the same steps. The slowest publish and read beside it took 45 to 54 ms, against 503 to 669 in 0.5.0 (three alternating runs, one loaded machine).
