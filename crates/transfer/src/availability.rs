@@ -11,7 +11,10 @@ use crate::offer_queue::OfferQueue;
 
 /// More waiting offers of one peer are merged into the latest.
 const WAITING_OFFERS_MAX: usize = 8;
-/// The interval of offers to a starved peer, as a multiple of the usual one.
+/// The interval of routine offers while a download is at least that long from its start and its
+/// end, as a multiple of the usual one.
+const MIDDLE_OFFER_FACTOR: u64 = 2;
+/// The same for offers from and to a starved node.
 const STARVED_OFFER_FACTOR: u64 = 5;
 
 /// What one peer has offered, and what it has been offered.
@@ -89,6 +92,13 @@ impl Exchange {
 
     pub fn is_excluded(&self) -> bool {
         self.is_excluded
+    }
+
+    /// Returns true if the next offer can wait: the peer has many other sources, the offer cancels
+    /// no request, and neither end is an origin.
+    fn is_routine(&self, link: &Link) -> bool {
+        link.is_roster_neighbor()
+            && !(self.is_offer_pending || self.is_origin || self.advertised_is_origin)
     }
 }
 
@@ -452,23 +462,15 @@ impl Availability {
             if exchange.is_excluded || !(is_forced || needs_news) {
                 continue;
             }
-            // A peer that is ahead has other sources for the chunks that this node could request.
-            let is_independent = links.is_starved()
-                && link.is_roster_neighbor()
-                && exchange.offered_count > self.held_count;
             let has_news = |word_index| {
-                let offered_bits = exchange.offered.get_word(word_index);
-                let needless_bits = match (exchange.is_origin, is_independent) {
-                    (true, _) => 0,
-                    (false, true) => offered_bits | self.requested.get_word(word_index),
-                    (false, false) => offered_bits,
-                };
+                let needless_bits =
+                    if exchange.is_origin { 0 } else { exchange.offered.get_word(word_index) };
                 self.held.get_word(word_index)
                     & !exchange.advertised.get_word(word_index)
                     & !needless_bits
                     != 0
             };
-            let interval_us = Self::get_offer_interval_us(exchange, link, links, timing);
+            let interval_us = self.get_offer_interval_us(exchange, is_origin, link, links, timing);
             let due_at = exchange.advertised_at.map_or(0, |it| it + interval_us);
             if now < due_at {
                 self.offer_queue.schedule_peer(peer, due_at);
@@ -485,8 +487,7 @@ impl Availability {
         due_peers
     }
 
-    /// Returns those of `due_peers` that get their offers in this round. An offer that cancels a
-    /// request, or that goes to or from an origin, does not wait for a turn.
+    /// Returns those of `due_peers` that get their offers in this round. Only routine offers wait.
     pub fn pace_offers(
         &mut self,
         now: Timestamp,
@@ -497,13 +498,7 @@ impl Availability {
         if !OfferPacer::is_needed(links, timing) {
             return due_peers;
         }
-        let is_paced = |peer: &mut PeerKey| {
-            let exchange = &self.exchanges[*peer];
-            links[*peer].is_roster_neighbor()
-                && !(exchange.is_offer_pending
-                    || exchange.is_origin
-                    || exchange.advertised_is_origin)
-        };
+        let is_paced = |peer: &mut PeerKey| self.exchanges[*peer].is_routine(&links[*peer]);
         let build_offer = |peer| DueOffer {
             advertised_at: self.exchanges[peer].advertised_at,
             peer,
@@ -514,23 +509,36 @@ impl Availability {
         due_peers
     }
 
-    /// An offer to a distant peer gains less by haste. A node that waits for a core offers less often,
-    /// and so do its peers, unless it needs their acknowledgements as an origin.
+    /// An offer to a distant peer gains less by haste, and so does one in the middle of a download,
+    /// where requests and chunks carry most offers (`journal/fewer-offers.md`).
     fn get_offer_interval_us(
+        &self,
         exchange: &Exchange,
+        is_origin: bool,
         link: &Link,
         links: &Links,
         timing: &Timing,
     ) -> u64 {
         let policy = link.get_policy();
-        let base_us = match policy.service_class {
+        let mut interval_us = match policy.service_class {
             crate::ServiceClass::Preferred => timing.tick_us,
             _ if policy.is_fallback || !policy.is_neighbor => timing.offer_us * 3,
             _ => timing.offer_us,
         };
-        let is_starved = link.is_starved() && !exchange.is_origin;
-        base_us * if is_starved { STARVED_OFFER_FACTOR } else { 1 }
-            + (links.get_loop_delay_us() as f64 * 2.0) as u64
+        // A peer in a fixed mesh has few other sources.
+        if exchange.is_routine(link) && !is_origin && !link.exchanges_forecasts() {
+            let distance = self.held_count.min(self.get_missing_count());
+            let is_middle = f64::from(distance) * timing.configured_chunk_us
+                > (MIDDLE_OFFER_FACTOR * timing.offer_us) as f64;
+            if is_middle {
+                interval_us *= MIDDLE_OFFER_FACTOR;
+            }
+            // A starved peer has idle cores until its first chunks arrive, and awaits the last ones.
+            if links.is_starved() || (link.is_starved() && (is_middle || policy.is_fallback)) {
+                interval_us *= STARVED_OFFER_FACTOR;
+            }
+        }
+        interval_us + 2 * links.get_loop_delay_us()
     }
 
     /// Returns the chunks to offer to `peer` now: all that are held if `is_servable`, else none.
@@ -554,5 +562,53 @@ impl Availability {
             exchange.advertised_at = is_servable.then_some(now);
         }
         chunks
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use witness_commitment::PublicKey;
+    use witness_link::{LinkPolicy, PushGroup};
+    use witness_wire::LinkReport;
+
+    use super::*;
+
+    /// Returns the interval of offers to a near roster neighbor, as a multiple of the usual one.
+    fn compute_offer_factor(
+        held_count: u32,
+        exchange: &Exchange,
+        [is_starved, is_peer_starved]: [bool; 2],
+    ) -> u64 {
+        let (mut links, timing) = (Links::new(), Timing::new(1_500_000, 1000));
+        let peer = slotmap::SlotMap::<PeerKey, ()>::with_key().insert(());
+        links.add_link(0, peer, PublicKey([1; 32]));
+        let push_group = Some(PushGroup { index: 0, push_count: 2 });
+        links[peer].set_policy(LinkPolicy { is_neighbor: true, push_group, ..Default::default() });
+        let push_limit = if is_peer_starved { 40 } else { 96 };
+        links.receive_report(0, peer, &LinkReport { push_limit, ..Default::default() }, &timing);
+        links.set_starved(is_starved);
+        let availability = Availability::new(960, 0..held_count);
+        availability.get_offer_interval_us(exchange, false, &links[peer], &links, &timing)
+            / timing.offer_us
+    }
+
+    #[test]
+    fn routine_offers_are_rarer_in_the_middle_of_a_download_and_between_starved_nodes() {
+        for (starvation, expected_factors) in
+            [([false, false], [1, 2, 1]), ([false, true], [1, 10, 1]), ([true, false], [5, 10, 5])]
+        {
+            let compute_factor = |it| compute_offer_factor(it, &Exchange::default(), starvation);
+            assert_eq!([40, 480, 920].map(compute_factor), expected_factors);
+        }
+    }
+
+    #[test]
+    fn reports_to_an_origin_and_cancellations_keep_their_interval() {
+        for exchange in [
+            Exchange { is_origin: true, ..Exchange::default() },
+            Exchange { is_offer_pending: true, ..Exchange::default() },
+        ] {
+            assert_eq!(compute_offer_factor(480, &exchange, [true, true]), 1);
+        }
     }
 }
