@@ -10,6 +10,8 @@ use super::server::RequestKind;
 const QUEUE_FACTOR_MAX: f64 = 3.0;
 /// The part of a peer's round trip that is added to the limit of its queue.
 const QUEUE_RTT_SHARE: f64 = 0.3;
+/// A starved node receives no more than this part of its downlink's rate.
+const STARVED_RATE_SHARE: f64 = 0.3;
 
 /// A peer that has chunks to give, during one round.
 pub(super) struct Holder<'a> {
@@ -48,6 +50,16 @@ impl Holder<'_> {
 
     fn get_reply_us(&self) -> f64 {
         self.link.get_rtt_us() as f64 + self.get_queue_us()
+    }
+}
+
+/// Removes the distant holders if the near ones have replied as fast as a starved node receives.
+/// Its pauses delay its acknowledgements, so a distant reply would be the last of the witness.
+pub(super) fn drop_distant_holders(holders: &mut Vec<Holder>, chunk_us: f64) {
+    let is_near = |holder: &Holder| !holder.link.get_policy().is_fallback;
+    let proven = holders.iter().filter(|holder| holder.is_proven && is_near(holder));
+    if proven.map(|holder| chunk_us / holder.service_us).sum::<f64>() >= STARVED_RATE_SHARE {
+        holders.retain(is_near);
     }
 }
 
@@ -96,5 +108,45 @@ impl PendingChunks {
             }
             RequestKind::Regular | RequestKind::Parked => self.reserved.insert(index),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use witness_commitment::PublicKey;
+    use witness_link::{LinkPolicy, Links};
+
+    use super::*;
+
+    /// Returns whether a distant holder remains beside two near ones.
+    fn keeps_distant_holder(is_proven: bool, service_us: f64) -> bool {
+        let (mut keys, mut links) = (slotmap::SlotMap::<PeerKey, ()>::with_key(), Links::new());
+        let peers = [false, false, true].map(|is_fallback| {
+            let peer = keys.insert(());
+            links.add_link(0, peer, PublicKey([1; 32]));
+            links[peer].set_policy(LinkPolicy { is_fallback, ..LinkPolicy::default() });
+            peer
+        });
+        let mut holders = Vec::from(peers.map(|peer| Holder {
+            peer,
+            link: &links[peer],
+            is_urgent: true,
+            is_proven,
+            downlink_share: 0.1,
+            service_us,
+            open_count: 0,
+            credit_count: 1,
+            candidates: vec![0],
+            selected: Vec::new(),
+        }));
+        drop_distant_holders(&mut holders, 555.0);
+        holders.len() == peers.len()
+    }
+
+    #[test]
+    fn only_fast_replies_of_near_holders_replace_distant_ones() {
+        assert!(!keeps_distant_holder(true, 3000.0));
+        assert!(keeps_distant_holder(true, 5000.0));
+        assert!(keeps_distant_holder(false, 3000.0));
     }
 }

@@ -11,7 +11,7 @@ use witness_wire::ChunkSet;
 use super::Scheduler;
 use super::batch::compute_batch_len;
 use super::expiry::get_load_max;
-use super::holders::{Holder, PendingChunks, select_holder};
+use super::holders::{Holder, PendingChunks, drop_distant_holders, select_holder};
 use super::server::{OpenRequest, RequestClass, RequestKind};
 use crate::availability::Availability;
 
@@ -209,6 +209,9 @@ impl Scheduler {
             if !candidates.is_empty() {
                 holders.push(self.build_holder(now, (peer, candidates), download, links, timing));
             }
+        }
+        if links.is_starved() {
+            drop_distant_holders(&mut holders, links.get_download_chunk_us());
         }
         holders.shuffle(&mut self.random);
         let queue_us_max = (timing.queue_us as f64 * 1.5)
