@@ -28,6 +28,7 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [incomplete-witnesses](incomplete-witnesses.md) | A search for a missing witness adds no neighbors, and a withdrawal is repeated |
 | [priority-key](priority-key.md) | One key orders the link, the slots and memory |
 | [starved-nodes](starved-nodes.md) | A node that lacks CPU time and lags declines pushes, and its peers offer less |
+| [fewer-offers](fewer-offers.md) | Half as many offers in the middle of a download; a starved node stays starved, and asks near peers |
 | [rounds](rounds.md) | Rounds of the event loop are long only in the middle of a download or scatter |
 | [host-queues](host-queues.md) | A wait for a core is not charged to peers; long turns for nodes that lag; the steady state from the first block |
 | [transfer-units](transfer-units.md) | No larger chunks; paced offers, batched requests, and a backlog that fits the memory cache |
