@@ -27,6 +27,7 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [overload](overload.md) | Priorities and backpressure above capacity |
 | [incomplete-witnesses](incomplete-witnesses.md) | A search for a missing witness adds no neighbors, and a withdrawal is repeated |
 | [priority-key](priority-key.md) | One key orders the link, the slots and memory |
+| [memory-budget](memory-budget.md) | The relay measures its heap, and witnesses get the rest |
 | [starved-nodes](starved-nodes.md) | A node that lacks CPU time and lags declines pushes, and its peers offer less |
 | [fewer-offers](fewer-offers.md) | Half as many offers in the middle of a download; a starved node stays starved, and asks near peers |
 | [rounds](rounds.md) | Rounds of the event loop are long only in the middle of a download or scatter |
@@ -74,7 +75,7 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [hosts-401-bounded](hosts-401-bounded.md) | Whether the bounded scatter holds on 401 hosts, and in a network that has run for a while |
 | [hosts-500](hosts-500.md) | The main job on 500 hosts: where the time goes, and why blocks are still late |
 | [where-the-time-goes](where-the-time-goes.md) | The time of the main job by phase and by wait, and how the waits are measured |
-| [cpu-terms](cpu-terms.md), [cpu-roofline](cpu-roofline.md), [host-model](host-model.md) | Where a relay's CPU time goes, and how well the simulator predicts hosts |
+| [cpu-terms](cpu-terms.md), [cpu-roofline](cpu-roofline.md), [small-calls](small-calls.md), [host-model](host-model.md) | Where a relay's CPU time goes, and how well the simulator predicts hosts |
 | [steal-time](steal-time.md) | The simulator's busy hosts: their calibration, the baseline on the large targets, and its speed |
 | [operator-trial](operator-trial.md) | Roster changes, a failover and a rolling upgrade, from the manual alone |
 | [witness-deletions](witness-deletions.md) | One function decides each deletion, and an archive keeps a reserve instead of evicting |

@@ -18,5 +18,8 @@ also while that is stalled because its source serves a live witness. Ranked amon
 **Cost.** The cache can exceed its size, or its two guaranteed bodies, by one witness. [The memory budget](../memory-budget.md) takes that from the write queue.
 Where nothing else can be evicted, an old download waits up to 7.5 s behind one whose source has gone.
 
+On a line of four real relays at 40 Mbit/s, with 6 MiB every 2 s and memory for two, the read failed after 20 s, and now takes 5.7 s (one loaded machine, two runs each).
+The slowest live block beside it took 1.68 s, against 1.54 before, and 1.58 with a large cache. Eight new seeds of two simulated scenarios with evictions did not change.
+
 **Tests**, in `crates/protocol/tests/rules/evicted_bodies.rs`: `slow_fetch_for_a_peer_completes_with_memory_for_two_witnesses`, `slow_fetch_for_a_peer_completes_beside_a_lagging_validator`,
 `old_read_adds_at_most_one_body_to_the_memory_cache_and_delays_no_live_block` and `live_witnesses_evict_unread_bodies_before_a_slow_fetch_for_a_peer`.

@@ -37,6 +37,7 @@ const TRIM_INTERVAL_MIN: Duration = Duration::from_secs(1);
 struct Shares {
     cache_bytes: usize,
     queued_bytes: usize,
+    /// The pool keeps no unused memory beyond this.
     pool_bytes: usize,
 }
 
@@ -68,7 +69,8 @@ impl Budget {
             cache_bytes,
             queued_bytes: (spare_bytes.saturating_sub(occupied_bytes))
                 .clamp(QUEUED_BYTES_MIN, QUEUED_BYTES_MAX as usize),
-            pool_bytes: chunk_bytes.max(occupied_bytes),
+            // The queue is usually empty, and its part then absorbs a sudden growth of the heap.
+            pool_bytes: chunk_bytes.saturating_sub(QUEUED_BYTES_MIN).max(occupied_bytes),
         }
     }
 
@@ -133,8 +135,10 @@ mod tests {
         for (heap_mib, import_mib) in [(20, 0), (65, 0), (190, 0), (20, 128), (65, 120)] {
             let shares = PRODUCER.compute_shares(heap_mib * MIB, import_mib * MIB, 0);
             let chunk_bytes = shares.cache_bytes + shares.queued_bytes + (64 + import_mib) * MIB;
-            assert!(chunk_bytes <= shares.pool_bytes, "{shares:?}");
-            assert!(heap_mib * MIB + shares.pool_bytes <= 512 * MIB - MARGIN_BYTES, "{shares:?}");
+            let free_bytes = (512 - heap_mib) * MIB - MARGIN_BYTES;
+            assert!(chunk_bytes <= free_bytes, "{shares:?}");
+            let pool_range = shares.cache_bytes + 64 * MIB..=free_bytes - QUEUED_BYTES_MIN;
+            assert!(pool_range.contains(&shares.pool_bytes), "{shares:?}");
         }
         let expected =
             Shares { cache_bytes: 128 * MIB, queued_bytes: 64 * MIB, pool_bytes: 180 * MIB };
