@@ -110,7 +110,7 @@ impl Topology {
             uplink_mbit: config
                 .uplink_mbit
                 .or(rosters.find_node(&config.identity).map(|node| node.uplink_mbit)),
-            scatter_mbit: self.strategy.get_typical_mbit(),
+            scatter_mbit: self.strategy.get_scatter_mbit(),
         }
     }
 

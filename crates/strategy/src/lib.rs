@@ -89,8 +89,8 @@ pub trait Strategy: Send {
     /// Returns true if this node is one of those that keep the witnesses of `height` on disk.
     fn is_holder(&self, height: u64) -> bool;
 
-    /// Returns the link rate of a typical node, if that is known.
-    fn get_typical_mbit(&self) -> Option<u32>;
+    /// Returns the link rates of a typical node and of the fastest other one, if those are known.
+    fn get_scatter_mbit(&self) -> Option<(u32, u32)>;
 }
 
 /// Returns the policy of a peer outside this node's network, which no strategy plans for. It gets no

@@ -56,7 +56,7 @@ impl Strategy for Mesh {
         true
     }
 
-    fn get_typical_mbit(&self) -> Option<u32> {
+    fn get_scatter_mbit(&self) -> Option<(u32, u32)> {
         None
     }
 }

@@ -224,6 +224,13 @@ impl Swarm {
             .min(OTHER_REGION_INBOUND_MAX * size / outside_count)
     }
 
+    fn get_typical_mbit(&self) -> u32 {
+        let mut rates: Vec<_> =
+            self.regions.get_roster().nodes.iter().map(|node| node.uplink_mbit).collect();
+        let median_index = rates.len() / 2;
+        *rates.select_nth_unstable(median_index).1
+    }
+
     fn is_own_neighbor(&self, identity: &PublicKey) -> bool {
         self.neighbors.contains(identity) || self.extra_neighbors.contains_key(identity)
     }
@@ -349,7 +356,7 @@ impl Strategy for Swarm {
         let get_chunk_us = |mbit: Option<u32>| {
             mbit.map_or(0, |mbit| 8 * CHUNK_LEN as u64 / u64::from(mbit.max(1)))
         };
-        let typical_chunk_us = get_chunk_us(self.get_typical_mbit());
+        let typical_chunk_us = get_chunk_us(Some(self.get_typical_mbit()));
         let own_chunk_us =
             get_chunk_us(self.regions.find_uplink_mbit(&self.regions.get_own_identity()));
         // A sentry needs its uplink for its private peers, each of which may need a whole copy.
@@ -466,10 +473,9 @@ impl Strategy for Swarm {
         self.has_share(&self.regions.get_own_identity(), height)
     }
 
-    fn get_typical_mbit(&self) -> Option<u32> {
-        let mut rates: Vec<_> =
-            self.regions.get_roster().nodes.iter().map(|node| node.uplink_mbit).collect();
-        let median_index = rates.len() / 2;
-        Some(*rates.select_nth_unstable(median_index).1)
+    fn get_scatter_mbit(&self) -> Option<(u32, u32)> {
+        let nodes = self.regions.get_roster().nodes.iter();
+        let others = nodes.filter(|node| node.identity != self.regions.get_own_identity());
+        Some((self.get_typical_mbit(), others.map(|node| node.uplink_mbit).max().unwrap_or(0)))
     }
 }

@@ -9,6 +9,7 @@
 //! The recipients are scanned once in a round, and never for a chunk or a frame.
 
 mod history;
+mod pace;
 mod recipients;
 mod repeats;
 mod turns;
@@ -21,6 +22,7 @@ use witness_primitives::{PeerKey, Timestamp};
 use witness_wire::{ChunkSet, Delivery};
 
 pub(crate) use history::RecipientHistory;
+pub(crate) use pace::compute_scatter_rate;
 pub use recipients::RECIPIENT_COUNT_MAX;
 use recipients::{Recipients, Target};
 use repeats::{Need, Repeats, list_absent_chunks};

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 
 use rand_chacha::ChaCha8Rng;
 use witness_commitment::{CommitmentId, PublicKey};
-use witness_link::{DEFAULT_UPLINK_MBIT, LinkPolicy, Links, Timing, convert_rate};
+use witness_link::{DEFAULT_UPLINK_MBIT, LinkPolicy, Links, Timing};
 use witness_primitives::{PeerKey, SocketSample, Timestamp};
 use witness_wire::{ChunkScheme, Extensions, Message};
 
@@ -30,8 +30,8 @@ pub struct TransferConfig {
     pub deadline_us: u64,
     /// `None` starts at 1,000 and follows what the link carries.
     pub uplink_mbit: Option<u32>,
-    /// The link rate of a typical node, which an origin does not exceed.
-    pub scatter_mbit: Option<u32>,
+    /// The link rates of a typical node and of the fastest other one. `None` does not pace a scatter.
+    pub scatter_mbit: Option<(u32, u32)>,
 }
 
 /// After any call, drain [`Self::pop_output`], and call [`Self::handle_tick`] by [`Self::poll_timeout`].
@@ -90,7 +90,6 @@ impl<S: ChunkScheme> Transfers<S> {
         }
         self.outbox.timing =
             Timing::new(config.deadline_us, config.uplink_mbit.unwrap_or(DEFAULT_UPLINK_MBIT));
-        self.uplink.set_scatter_rate(config.scatter_mbit.map(convert_rate));
         self.config = config;
     }
 

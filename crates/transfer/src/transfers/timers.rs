@@ -5,9 +5,10 @@ use witness_primitives::Timestamp;
 use witness_wire::ChunkScheme;
 
 use super::Transfers;
-use crate::outbox::Output;
+use crate::outbox::{Outbox, Output};
 use crate::receive;
 use crate::rounds::compute_long_round_us;
+use crate::scatter::compute_scatter_rate;
 use crate::transfer::Transfer;
 
 impl<S: ChunkScheme> Transfers<S> {
@@ -52,6 +53,12 @@ impl<S: ChunkScheme> Transfers<S> {
         for transfer in transfers.iter_mut() {
             transfer.update_recipients(now, self.uplink.get_recipients_mut(), &mut self.outbox);
             transfer.reject_expired_requests(now, &mut self.outbox);
+        }
+        let scattered = transfers.iter().filter(|it| it.scatter.is_some());
+        if let Some(len) = scattered.map(|it| it.get_commitment().witness_len).max() {
+            let Outbox { links, timing, .. } = &self.outbox;
+            let compute_rate = |mbit| compute_scatter_rate(mbit, len, links, timing);
+            self.uplink.set_scatter_rate(self.config.scatter_mbit.map(compute_rate));
         }
         crate::uplink::finish_scatters(now, transfers, &self.outbox);
         transfers.iter_mut().for_each(|transfer| transfer.send_due_offers(now, &mut self.outbox));
