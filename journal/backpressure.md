@@ -47,3 +47,22 @@ One idle machine (32 AMD EPYC cores), a line of three relays, four alternating r
 The line's links use forecasts, which the first change does not touch. A goodput above 100% means that the closed loop had not quite found the capacity.
 
 **Open.** The limit is each producer's own. Several producers in quick rotation can still exceed the receivers' memory together.
+
+## Rotating producers
+
+Simulated: 20 nodes at 100 Mbit/s, memory for four witnesses, 16 blocks of 8 MiB at 1.5 times the links' rate, and a new producer after every two. The links need 11.5 s.
+
+| Case | Until every node has every block, s: median (range) | Downloaded copies |
+|---|---|--:|
+| 0.5.0, seeds 1 to 8 | 16.3 (15.5 to 18.2) | 1.14 |
+| With [fetches for members](fetches-for-members.md) and bug 571's limit | 16.1 (15.1 to 16.5) | 1.14 |
+| And a random first chunk ([bug 522](bugs/bug-522-missed-blocks-reach-followers-late.md)) | 15.7 (14.9 to 16.7) | 1.14 |
+| One producer, seeds 1 and 2 | 12.9; 14.0 | 1.03 |
+
+**The target, the links' rate, is missed:** goodput is 73%, and the gains are within the noise. The wrong guess was that searches cause it. A trace of one receiver in a larger case showed two causes:
+
+- Every live witness is past its deadline, so a new producer's evicts the second download of the previous one. Those chunks are the extra copies.
+- The chunks of a scatter that finds no memory are discarded. Only its producer then holds the witness, and requests spread it in five times its link time.
+
+Untried: a producer holds its witness back while its own downlink is full of earlier ones. Receivers must then not count that wait as a stall, and a faulty previous producer must not be able to prolong it.
+The expected failure is `backlog_of_rotating_producers_drains_at_the_rate_of_the_links` in `tools/simulator/tests/promises/overload.rs`.

@@ -1,4 +1,4 @@
-# Bug 522: followers get the blocks of an outage long after their gateways (open)
+# Bug 522: followers get the blocks of an outage long after their gateways
 
 **Found by** a language model that wrote none of the code, testing live delivery on real processes.
 
@@ -6,6 +6,19 @@
 
 **Cause.** `insert_chunk` scatters a chunk from an upstream peer only if its witness has been live, so each follower requests the others from the gateways. Below 128 chunks all begin at chunk 0, and can exchange little.
 
-**Fix.** None yet. Untried: scatter every unfinalized witness that is new to the group.
+**Fix.** Each node begins a download that is not live at a random chunk. That offset was rounded down to a multiple of 64. Lag in the test, in ms (virtual time):
 
-**Test.** The expected failure `followers_get_the_blocks_of_an_outage_within_400_ms_of_a_gateway` in `crates/protocol/tests/rules/followers.rs`: 690 ms for six witnesses of 1 MiB and 80 nodes, with a bound of 1,200 (virtual time). Four took 530 ms, and 100 ms without the outage.
+| Order of requests | Lag |
+|---|--:|
+| Before | 690 |
+| **From a random chunk** | **390** |
+| The rarest first, from a complete holder | 410 |
+| Both | 390 |
+| A prefetch's smaller window: alone, and with a random chunk | 650; 420 |
+
+Scattering the missed witnesses was not built: followers would treat them as live, and delay the newer blocks.
+On real processes, the lag fell from 13 s to 2.5, and the gateways uploaded 153 copies for 17 blocks (one run, on a machine so busy that live blocks lagged by up to 1.8 s).
+
+**Cost.** A client can read the start of a small old witness only later in its download. A gateway still uploads about 10 copies of a missed witness of 1 MiB, because followers request it at once.
+
+**Test.** `followers_get_the_blocks_of_an_outage_within_400_ms_of_a_gateway` in `crates/protocol/tests/rules/followers.rs`.

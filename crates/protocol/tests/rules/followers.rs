@@ -217,9 +217,8 @@ fn measure_lag_ms(network: &mut Network, blocks: &[Block]) -> u64 {
     panic!("the group lacks a block after 30 s");
 }
 
-/// An expected failure: a gateway scatters only live witnesses, and followers request the others.
+/// A gateway scatters only live witnesses, so followers must request different chunks of the others.
 #[test]
-#[should_panic(expected = "missed blocks reach the followers late")]
 fn followers_get_the_blocks_of_an_outage_within_400_ms_of_a_gateway() {
     let mut network = configure_network(GROUP).start();
     let blocks = [1, 2, 3, 4, 5, 6].map(|height| Block::new(PRODUCER, height, MIB));
@@ -229,6 +228,5 @@ fn followers_get_the_blocks_of_an_outage_within_400_ms_of_a_gateway() {
     VALIDATORS.for_each(|node| network.hosts[node].is_cut_off = false);
     let lag_ms = measure_lag_ms(&mut network, &blocks);
     blocks.iter().for_each(|block| network.assert_delivered(block));
-    assert!(lag_ms <= 1200, "lag_ms is {lag_ms}");
     assert!(lag_ms <= 400, "missed blocks reach the followers late: {lag_ms} ms");
 }

@@ -118,10 +118,9 @@ impl Scheduler {
         let chunk_count = availability.get_chunk_count();
         // An origin that does not scatter must get requests for other chunks from each peer.
         let may_be_origin = exchange.was_origin() || !link.supports_push();
-        let first_index = match exchange.is_complete() && may_be_origin {
+        let first_index = match !is_live || (exchange.is_complete() && may_be_origin) {
             true => (self.background_offset * f64::from(chunk_count)) as u32,
-            false if is_live => 0,
-            false => (self.background_offset * f64::from(chunk_count / 64)) as u32 * 64,
+            false => 0,
         };
         let obtainable = availability.list_obtainable(exchange, pending, first_index as usize / 64);
         let is_unrequested = |index: &u32| !server.list_awaited().any(|it| it.is_for(id, *index));
