@@ -385,6 +385,18 @@ impl SendQueue {
             .map(|(.., peer)| *peer)
             .collect();
         targets.sort_by_key(|peer| std::cmp::Reverse(links[*peer].get_rtt_us()));
+        self.queue_pushes(source, (index, delivery), targets, availability, links);
+    }
+
+    /// Queues chunk `index` for as many of `targets` as the push budget of its `source` allows.
+    pub fn queue_pushes(
+        &mut self,
+        source: PeerKey,
+        (index, delivery): (u32, Delivery),
+        mut targets: Vec<PeerKey>,
+        availability: &Availability,
+        links: &Links,
+    ) {
         let (identity, count_max) =
             (links[source].get_identity(), availability.get_chunk_count().max(64));
         let source_count = *self.source_push_counts.entry(identity).or_default();
@@ -438,6 +450,7 @@ impl SendQueue {
         filter: ReplyFilter,
         availability: &Availability,
         links: &Links,
+        excluded_peers: &[PeerKey],
         mut get_chunk: impl FnMut(u32) -> Option<V>,
     ) -> Option<(PeerKey, V)> {
         let is_private_only = filter.class_max == ServiceClass::Preferred;
@@ -448,7 +461,9 @@ impl SendQueue {
                 .range(..turn_count)
                 .map(|peer| (*peer, &self.clients[*peer]))
                 .enumerate();
-            clients.filter(|(_, (peer, client))| client.can_take_reply(now, &links[*peer], filter))
+            clients.filter(|(_, (peer, client))| {
+                !excluded_peers.contains(peer) && client.can_take_reply(now, &links[*peer], filter)
+            })
         };
         let (turn_position, mut reply) =
             list_eligible().find_map(|(turn_position, (peer, client))| {
@@ -528,7 +543,7 @@ mod tests {
             peer
         });
         let pop_reply = || {
-            let (peer, _) = queue.pop_reply(0, FILTER, &availability, &links, Some)?;
+            let (peer, _) = queue.pop_reply(0, FILTER, &availability, &links, &[], Some)?;
             queue.record_send(peer, links[peer].get_identity(), 960);
             Some(peer == peers[0])
         };
@@ -598,7 +613,7 @@ mod tests {
             }
         }
         queue.set_first_copy(959, true);
-        let pop_index = || Some(queue.pop_reply(0, FILTER, &availability, &links, Some)?.1);
+        let pop_index = || Some(queue.pop_reply(0, FILTER, &availability, &links, &[], Some)?.1);
         assert_eq!(Vec::from_iter(std::iter::from_fn(pop_index)), [959, 0, 0, 959]);
     }
 }

@@ -83,12 +83,46 @@ fn list_work(
     keys.into_iter().map(|(_, position, work)| (position, work))
 }
 
+impl Transfer {
+    /// Returns true if this live witness is large enough to fill the link, and within its deadline.
+    pub fn needs_whole_link<S: ChunkScheme>(&self, now: Timestamp, outbox: &Outbox<S>) -> bool {
+        let transfer_us = f64::from(self.get_chunk_count()) * outbox.links.get_download_chunk_us();
+        transfer_us > outbox.timing.queue_us as f64
+            && self.lifecycle.get_age_us(now) < outbox.timing.deadline_us
+    }
+}
+
+/// Returns the clients of `transfer`, which is not live, that exchange forecasts and lack one of
+/// `live_transfers` that needs the whole link. Most of their live requests are parked, so the order
+/// of `URGENCIES` alone would fill their downlinks with old chunks just before the live ones arrive.
+fn list_paced_peers<S: ChunkScheme>(
+    now: Timestamp,
+    transfer: &Transfer,
+    live_transfers: &[Transfer],
+    outbox: &Outbox<S>,
+) -> Vec<PeerKey> {
+    let mut peers = transfer.queue.list_clients();
+    peers.retain(|peer| {
+        let urgent = live_transfers.iter().filter(|it| it.needs_whole_link(now, outbox));
+        outbox.links[*peer].exchanges_forecasts() && is_incomplete_at(*peer, urgent)
+    });
+    peers
+}
+
+/// Returns true if `peer` takes part in one of `transfers`, and has not offered all of its chunks.
+fn is_incomplete_at<'a>(peer: PeerKey, transfers: impl Iterator<Item = &'a Transfer>) -> bool {
+    let mut exchanges = transfers.filter_map(|it| it.availability.find_exchange(peer));
+    exchanges.any(|exchange| !exchange.is_complete())
+}
+
 #[derive(Debug)]
 pub(crate) struct Uplink {
     recipients: RecipientHistory,
     /// An origin sends no faster than most nodes can receive.
     scatter_pacer: Pacer,
     scatter_bytes_per_us: Option<f64>,
+    /// Limits the replies to the peers of [`list_paced_peers`].
+    background_pacer: Pacer,
     sent_count: u64,
     /// When a chunk may be ready. `None` if only an event can change that.
     wake_at: Option<Timestamp>,
@@ -100,6 +134,7 @@ impl Uplink {
             recipients,
             scatter_pacer: Pacer::default(),
             scatter_bytes_per_us: None,
+            background_pacer: Pacer::default(),
             sent_count: 0,
             wake_at: None,
         }
@@ -143,10 +178,21 @@ impl Uplink {
         }
         let live_count = transfers.iter().take_while(|it| it.lifecycle.is_live()).count();
         for (position, work) in list_work(transfers, self.sent_count) {
+            let paced_peers = match position < live_count {
+                true => Vec::new(),
+                false => {
+                    list_paced_peers(now, &transfers[position], &transfers[..live_count], outbox)
+                }
+            };
+            let is_due = self.background_pacer.get_idle_time() <= now;
+            let excluded_peers = if is_due { &[][..] } else { &paced_peers };
             let transfer = &mut transfers[position];
             if let Some((peer, delivery, chunk)) =
-                self.select_chunk(now, work, transfer, bodies, outbox)
+                self.select_chunk(now, work, excluded_peers, transfer, bodies, outbox)
             {
+                if paced_peers.contains(&peer) {
+                    self.record_paced_reply(now, outbox);
+                }
                 transfer.send_chunk(now, peer, delivery, &chunk, outbox);
                 if outbox.links[peer].get_service_class() != ServiceClass::Preferred {
                     drain_kernel_queue(now, &transfers[..live_count], outbox);
@@ -158,21 +204,28 @@ impl Uplink {
         // Padding would compete with a live witness for the peer's downlink, and on a slow uplink
         // with this node's own requests.
         let has_download = transfers[..live_count].iter().any(Transfer::is_downloading);
-        let is_downloading = |peer| {
-            let mut exchanges =
-                transfers[..live_count].iter().filter_map(|it| it.availability.find_exchange(peer));
-            has_download || exchanges.any(|exchange| !exchange.is_complete())
-        };
+        let is_downloading =
+            |peer| has_download || is_incomplete_at(peer, transfers[..live_count].iter());
         if let Some((peer, len)) = outbox.links.take_padding_frame(is_downloading) {
             outbox.send_message(now, peer, Message::Padding { len });
             self.wake(now);
         }
     }
 
+    /// Each of a node's peers sends it an equal part of its share, assuming equal degrees and rates.
+    fn record_paced_reply<S: ChunkScheme>(&mut self, now: Timestamp, outbox: &Outbox<S>) {
+        let Outbox { links, timing, .. } = outbox;
+        let peer_count = links.list_links().filter(|(_, link)| link.exchanges_forecasts()).count();
+        let bytes_per_us =
+            links.get_uplink_bytes_per_us() / (BACKGROUND_PERIOD * peer_count as u64) as f64;
+        self.background_pacer.record_send(now, CHUNK_LEN, bytes_per_us, timing.queue_us);
+    }
+
     fn select_chunk<S: ChunkScheme>(
         &mut self,
         now: Timestamp,
         work: Work,
+        excluded_peers: &[PeerKey],
         transfer: &mut Transfer,
         bodies: &mut Bodies<S>,
         outbox: &mut Outbox<S>,
@@ -198,7 +251,7 @@ impl Uplink {
                 .pop_push(availability, links)
                 .and_then(|(peer, index, delivery)| Some((peer, delivery, get_chunk(index)?))),
             Work::Reply(filter) => queue
-                .pop_reply(now, filter, availability, links, get_chunk)
+                .pop_reply(now, filter, availability, links, excluded_peers, get_chunk)
                 .map(|(peer, chunk)| (peer, Delivery::Reply, chunk)),
             Work::Scatter { .. } if forecasts.plans_first_copies(scatter.as_ref()?) => {
                 forecasts.select_first_copy(now, scatter.as_mut()?, queue, links, get_chunk)

@@ -8,6 +8,7 @@
 //! The rest of the crate reaches it through [`Sources`] for each peer, [`Forecasts`] and
 //! [`Transfer::exchange_forecasts`] for each witness, and [`ReplyPriority`] for each client.
 
+mod early_push;
 mod origin;
 mod peer;
 mod planner;
@@ -31,11 +32,12 @@ use self::peer::{FRAME_REPORT_COUNT, PeerForecast, REPORTS_PER_CHUNK_MAX};
 use self::planner::{Changes, Due, Planner};
 pub(crate) use self::priority::ReplyPriority;
 use self::report::{Outlook, compute_reply_interval_us};
+use self::source::Source;
 pub(crate) use self::sources::Sources;
 use self::timeline::Timeline;
 use crate::outbox::Outbox;
 use crate::transfer::Transfer;
-use witness_link::{Links, Timing};
+use witness_link::{INBOUND, Link, Links, Timing};
 
 /// Keeps a frame far below the limit of its length.
 const FRAME_CHUNKS_MAX: usize = 2048;
@@ -46,6 +48,8 @@ const LEAD_GROWTH: f64 = 3.4;
 const LEAD_DEADLINE_SHARE: f64 = 0.3;
 /// A peer is served last if its own replies take this multiple of `queue_us` each.
 const SLOW_SERVICE_QUEUES: f64 = 1.8;
+/// In slow start, a peer's keepalives can wait behind this many chunks.
+const KEEPALIVE_BACKLOG_CHUNK_COUNT: u32 = 32;
 
 /// When a chunk is expected, in microseconds. The time is infinite if it is unknown.
 #[derive(Clone, Copy, Debug)]
@@ -83,6 +87,10 @@ pub(crate) struct Forecasts {
     next_round_at: Timestamp,
     /// The time of the first round.
     opened_at: f64,
+    /// The time of the latest round in which the peers had to send keepalives.
+    keepalives_due_until: f64,
+    /// The chunks that are requested from a scattering origin, with that origin, while early pushes last.
+    expected_first_copies: Vec<(PeerKey, u32)>,
     origin: OriginPlan,
 }
 
@@ -109,6 +117,14 @@ impl Forecasts {
     fn get_peer(&mut self, peer: PeerKey, chunk_count: u32) -> &mut PeerForecast {
         let entry = self.peers.entry(peer).expect("peer is connected");
         entry.or_insert_with(|| PeerForecast::new(chunk_count))
+    }
+
+    /// Returns true if the peer's keepalives have stopped. A paused peer leaves hundreds of parked
+    /// requests, and as it lacks the most chunks, they would have the highest priority.
+    fn is_silent(&self, source: &Source, link: &Link, links: &Links, timing: &Timing) -> bool {
+        let asked_at = self.opened_at + link.get_rtt_us() as f64;
+        source.get_silence_us(self.keepalives_due_until, asked_at, link, links, timing)
+            > link.get_slow_start_us(INBOUND, KEEPALIVE_BACKLOG_CHUNK_COUNT)
     }
 
     /// Returns how long before their arrival chunks are planned. It starts low, because the first
@@ -216,12 +232,17 @@ impl Transfer {
         for (index, due) in (0..).zip(&dues).filter_map(|(index, due)| Some((index, (*due)?))) {
             self.queue.set_first_copy(index, self.forecasts.peers[due.peer].was_origin);
         }
+        self.push_early_chunks(now, &peers, &dues, links, timing);
+        if (self.is_scattering() || !self.is_complete()) && now < self.get_deadline_time(timing) {
+            self.forecasts.keepalives_due_until = now as f64;
+        }
         let chunk_us = CHUNK_LEN as f64 / links.get_uplink_bytes_per_us();
         for &peer in &peers {
             let source = sources.get_source(peer);
             let is_slow = source.get_service_us() > SLOW_SERVICE_QUEUES * timing.queue_us as f64
                 || (source.has_failed_probe && self.scatter.is_some());
-            self.queue.set_deferred(peer, is_slow);
+            let is_silent = self.forecasts.is_silent(source, &links[peer], links, timing);
+            self.queue.set_deferred(peer, is_slow || is_silent);
             let exchange = self.availability.find_exchange(peer).expect("peer was listed");
             // An origin that has every chunk requests only probes, which must not wait in a queue.
             let missing_count = match exchange.is_origin() && exchange.is_complete() {
@@ -241,8 +262,9 @@ impl Transfer {
                 self.send_request(now, peer, requested_indexes, outbox);
             }
             let Outbox { links, timing, .. } = &*outbox;
+            let download = (self.id, self.availability.get_missing_count());
             let interval_us =
-                compute_reply_interval_us(now as f64, (peer, self.id), sources, links, timing);
+                compute_reply_interval_us(now as f64, peer, download, sources, links, timing);
             self.send_report(now, peer, (cancelled_indexes, interval_us), &outlook, outbox);
         }
     }

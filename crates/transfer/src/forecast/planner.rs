@@ -8,7 +8,7 @@ use witness_primitives::{PeerKey, Timestamp};
 use witness_wire::ChunkSet;
 
 use super::peer::{ERROR_QUEUES_MAX, PeerForecast};
-use super::source::{PlannedRequest, Source};
+use super::source::{PlannedRequest, Source, has_open_window};
 use super::timeline::{INTERVAL_COUNT, Series, Timeline};
 use super::{Arrival, FRAME_CHUNKS_MAX, RoundInput, Sources};
 use crate::transfer::Transfer;
@@ -163,6 +163,8 @@ pub(super) struct Planner<'a> {
     suppliers: Vec<Supplier<'a>>,
     /// By chunk index.
     dues: Vec<Option<Due>>,
+    /// The connections with an open window cannot fill the downlink, as after a restart of this node.
+    needs_slow_start: bool,
 }
 
 impl<'a> Planner<'a> {
@@ -178,7 +180,10 @@ impl<'a> Planner<'a> {
     ) -> Self {
         let dues = vec![None; transfer.availability.get_chunk_count() as usize];
         let (now, queue_us, suppliers) = (now as f64, timing.queue_us as f64, Vec::new());
-        let mut planner = Self { now, queue_us, transfer, links, timing, suppliers, dues };
+        let open = peers.iter().map(|peer| &links[*peer]).filter(|it| has_open_window(it, links));
+        let needs_slow_start = open.map(|it| it.get_policy().downlink_share).sum::<f64>() < 0.99;
+        let mut planner =
+            Self { now, queue_us, transfer, links, timing, suppliers, dues, needs_slow_start };
         let margin_us = planner.get_margin_us(input.has_duplicate_budget);
         for &peer in peers {
             let source = sources.get_source(peer);
@@ -245,7 +250,13 @@ impl<'a> Planner<'a> {
         // Early in a download, a peer without requests is worth a test.
         let is_untested = !source.has_delivered_since(opened_at)
             && (open_count > 0 || now - opened_at > timing.deadline_us as f64 / 4.0);
-        let penalty_us = SERVICE_WEIGHT * source.get_service_us()
+        // A chunk can wait a round trip in a connection in slow start, so one that is not needed is avoided.
+        let (service_us, is_avoided) = match self.needs_slow_start {
+            true => (source.predict_service_us(now, link, links, timing), false),
+            false => (source.get_service_us(), !has_open_window(link, links)),
+        };
+        let penalty_us = SERVICE_WEIGHT * service_us
+            + f64::from(is_avoided) * link.get_rtt_us() as f64
             + SILENCE_WEIGHT * source.get_silence_us(now, opened_at, link, links, timing)
             + f64::from(is_untested) * UNTESTED_WEIGHT * (now - opened_at)
             + f64::from(!is_credible) * UNPROVEN_QUEUES * queue_us
@@ -270,7 +281,7 @@ impl<'a> Planner<'a> {
             rtt_us: link.get_rtt_us() as f64,
             heard_at,
             delay_us: source.get_delay_us(),
-            service_us: source.get_service_us(),
+            service_us,
             penalty_us,
             timeline: Timeline::new(now, timing),
             waits_us: [0.0; INTERVAL_COUNT],

@@ -90,9 +90,11 @@ impl Outlook {
 
 /// Returns the least time between the replies of `peer` for `id`. Parked requests can all become ready
 /// at once, and a downlink that overflows costs the distant peers a retransmission.
+/// A peer may always use its share of the `missing_count` chunks, so the last server gets the whole link.
 pub(super) fn compute_reply_interval_us(
     now: f64,
-    (peer, id): (PeerKey, CommitmentId),
+    peer: PeerKey,
+    (id, missing_count): (CommitmentId, u32),
     sources: &mut Sources,
     links: &Links,
     timing: &Timing,
@@ -112,7 +114,9 @@ pub(super) fn compute_reply_interval_us(
     let spare_share = links[peer].get_policy().downlink_share * SPARE_QUEUES * queue_us
         / (rtt_us + REACTION_QUEUES * queue_us);
     let share = (own_count + spare_share * (capacity_count - total_count)) / capacity_count;
-    links.get_download_chunk_us() / (share + DOWNLINK_SHARE_MIN)
+    let open_count = sources.get_source(peer).list_indexes(id).count() as f64;
+    let missing_share = (open_count / f64::from(missing_count.max(1))).min(1.0);
+    links.get_download_chunk_us() / (share + DOWNLINK_SHARE_MIN).max(missing_share)
 }
 
 impl Transfer {

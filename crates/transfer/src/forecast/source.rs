@@ -24,6 +24,9 @@ const SILENCE_PEAKS: f64 = 2.2;
 /// The peak delay explains a silence of at most this part of the deadline.
 const SILENCE_DEADLINE_SHARE: f64 = 0.18;
 
+/// A connection counts as being in slow start for at most this many deadlines.
+const SLOW_START_DEADLINES: u64 = 3;
+
 /// A peer's forecasts are not credible beyond this many misses, which are counted up to twice as many.
 const MISSED_FORECASTS_MAX: u32 = 32;
 /// The misses that one delivered chunk offsets.
@@ -54,6 +57,16 @@ impl PlannedRequest {
     pub fn is_due_before(&self, time: f64) -> bool {
         !self.is_replaced && self.due_at < time
     }
+}
+
+/// Returns the chunks in flight on `link` while it fills its share of the downlink.
+fn compute_share_count(link: &Link, links: &Links) -> f64 {
+    link.get_rtt_us() as f64 * link.get_policy().downlink_share / links.get_download_chunk_us()
+}
+
+/// Returns true if the inbound window of `link` can carry half of its share of the downlink.
+pub(super) fn has_open_window(link: &Link, links: &Links) -> bool {
+    link.get_slow_start_us(INBOUND, compute_share_count(link, links) as u32 / 2) == 0.0
 }
 
 #[derive(Debug, Default)]
@@ -186,6 +199,20 @@ impl Source {
     /// Returns the expected time between two replies while one is due.
     pub fn get_service_us(&self) -> f64 {
         self.busy_us / self.reply_count.max(f64::MIN_POSITIVE)
+    }
+
+    /// Returns the service time of a request that is sent at `now`. In slow start, the measured one
+    /// describes a window that will have doubled several times. Fewer requests would stop that growth.
+    pub fn predict_service_us(&self, now: f64, link: &Link, links: &Links, timing: &Timing) -> f64 {
+        let (rtt_us, share_count) = (link.get_rtt_us() as f64, compute_share_count(link, links));
+        let slow_start_us = link.get_slow_start_us(INBOUND, share_count as u32);
+        let ends_at = link.get_open_time() + SLOW_START_DEADLINES * timing.deadline_us;
+        if slow_start_us == 0.0 || now > ends_at as f64 {
+            return self.get_service_us();
+        }
+        // The window doubles in each round trip, until it holds `share_count` chunks.
+        let window_count = share_count / 2.0_f64.powi((slow_start_us / rtt_us) as i32);
+        self.get_service_us().min(rtt_us / window_count)
     }
 
     pub fn get_delay_us(&self) -> f64 {

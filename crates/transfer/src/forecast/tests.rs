@@ -1,4 +1,5 @@
 use witness_commitment::CommitmentId;
+use witness_link::LinkPolicy;
 
 use super::peer::REPORTS_PER_CHUNK_MAX;
 use super::schedule::{Job, Schedule};
@@ -212,4 +213,53 @@ fn cancellations_are_split_into_frames_within_the_length_limit() {
     let outlook = Outlook::compute(0.0, &transfer, dues, &outbox.links, &outbox.timing);
     transfer.send_report(0, peer, ((0..CHUNK_COUNT).collect(), 0.0), &outlook, &mut outbox);
     check_frames(&mut outbox);
+}
+
+/// Returns one of six peers at the default round trip of 200 ms. Its connection has carried `received_len` bytes.
+fn build_distant_peer(received_len: usize) -> (Links, PeerKey) {
+    let (mut links, peer) = (Links::new(), slotmap::SlotMap::<PeerKey, ()>::with_key().insert(()));
+    links.add_link(0, peer, PublicKey([1; 32]));
+    links[peer].set_policy(LinkPolicy { downlink_share: 1.0 / 3.0, ..Default::default() });
+    links.record_receive(0, peer, received_len, &build_timing());
+    // The downlink has no queue, so a silence is the peer's.
+    links.adjust_rates(1_000_000, true, &build_timing());
+    (links, peer)
+}
+
+#[test]
+fn service_time_follows_the_window_only_in_the_slow_start_of_a_new_connection() {
+    let mut source = build_source(2, 0.0);
+    source.finish_request((ID, 0), true);
+    let measured_us = measure_service_us(&mut source, 200);
+    let predict_us = |now, received_len| {
+        let (links, peer) = build_distant_peer(received_len);
+        source.predict_service_us(now, &links[peer], &links, &build_timing())
+    };
+    // A window of 16 chunks carries one in each 12.5 ms.
+    assert!((6e3..25e3).contains(&predict_us(1e6, 1 << 20)) && measured_us > 100e3);
+    assert_eq!([predict_us(1e6, 12 << 20), predict_us(5e6, 1 << 20)], [measured_us; 2]);
+}
+
+#[test]
+fn peer_is_silent_only_if_keepalives_were_due_and_slow_start_cannot_delay_them() {
+    let is_silent = |keepalives_due_until, received_len| {
+        let (links, peer) = build_distant_peer(received_len);
+        let forecasts = Forecasts { keepalives_due_until, ..Forecasts::default() };
+        forecasts.is_silent(&Source::default(), &links[peer], &links, &build_timing())
+    };
+    assert!(is_silent(300e3, 12 << 20));
+    assert!(!is_silent(200e3, 12 << 20) && !is_silent(300e3, 1 << 20));
+}
+
+#[test]
+fn only_server_of_the_missing_chunks_may_fill_the_downlink() {
+    let ((links, peer), mut sources) = (build_distant_peer(12 << 20), Sources::default());
+    sources.add_peer(peer);
+    *sources.get_source(peer) = build_source(70, 2e6);
+    let [last_share, early_share] = [70, 700].map(|missing_count| {
+        let download = (ID, missing_count);
+        links.get_download_chunk_us()
+            / compute_reply_interval_us(1e6, peer, download, &mut sources, &links, &build_timing())
+    });
+    assert!(last_share == 1.0 && early_share < 0.5, "{last_share}, {early_share}");
 }

@@ -1,4 +1,4 @@
-//! Variants of `scenarios/mesh/trickle.toml`, at full witness size and with fewer nodes.
+//! Fixed meshes at full witness size. Most are variants of `scenarios/mesh/trickle.toml` with fewer nodes.
 
 use std::path::Path;
 
@@ -6,7 +6,7 @@ use witness_checker::{Report, check_history};
 use witness_scenario::{AdversaryKind, FaultKind, Plan, Scenario, TopologyKind};
 use witness_simulator::run_scenario;
 
-use crate::check_promises;
+use crate::{check_promises, check_scenario};
 
 fn load_mesh(variant: &str, node_divisor: usize, block_count: usize) -> Scenario {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/mesh/trickle.toml");
@@ -182,4 +182,39 @@ fn producer_detects_neighbors_that_begin_to_corrupt_in_its_first_block() {
     };
     let mean_ms = (1..=4).map(simulate_block_ms).sum::<f64>() / 4.0;
     assert!(mean_ms < 1000.0, "the mean block took {mean_ms} ms");
+}
+
+#[test]
+fn backlog_of_a_restarted_node_does_not_delay_its_live_block() {
+    let report = check_scenario(
+        "
+        seed = 1
+        chain = { block_count = 6, witness_kib = [61440], producer_indexes = [0] }
+        groups = [{ region = 'eu', node_count = 10, uplink_mbit = 1000, downlink_mbit = 1000 }]
+        links = [{ between = ['eu', 'eu'], rtt_ms = 30 }]
+        topology = { kind = 'random', degree = 4 }
+        faults = [{ kind = 'crash', at_ms = -100, duration_ms = 7500, nodes.indexes = [1] }]
+        ",
+    );
+    assert_eq!(report.blocks[5].due_node_count, 9);
+    // The backlog may take a tenth of the downlink, and one copy takes 535 ms.
+    assert_block_within(&report, 5, report.blocks[0].last_node_ms.unwrap() + 54.0);
+}
+
+/// Node 1 receives every chunk as a reply, before node 2 can have requested one.
+#[test]
+fn first_chunks_are_pushed_to_the_distant_peer_of_a_near_recipient() {
+    let report = check_scenario(
+        "
+        chain = { block_count = 1, witness_kib = [3072], producer_indexes = [0] }
+        groups = [
+            { region = 'ap', node_count = 2, uplink_mbit = 1000, downlink_mbit = 1000 },
+            { region = 'eu', node_count = 1, uplink_mbit = 1000, downlink_mbit = 1000 },
+        ]
+        links = [{ between = ['ap', 'ap'], rtt_ms = 0 }, { between = ['ap', 'eu'], rtt_ms = 220 }]
+        topology.kind = 'line'
+        ",
+    );
+    // A request would cost three one-way delays.
+    assert_block_within(&report, 0, 330.0);
 }
