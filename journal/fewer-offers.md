@@ -61,6 +61,15 @@ So an earlier lag also counts only while under a quarter of the neighbors are st
 
 Only replies prove that near peers are fast, so those that offer everything and send little do not keep a node from distant ones. No frame has changed, and a peer of 0.5.0 only offers more often.
 
+**One machine** under other load, ten relays behind links of 1 Gbit/s, eight blocks, three alternating runs against `b4c6ffc7`. One relay shared its core with eleven busy loops. The new build also has an hour of other fixes.
+
+| Build | That relay's upload in each block, MiB | Its download: median | Its CPU time | The others' download |
+|---|---|--:|--:|--:|
+| Before | 20 0 0 0 22 23 3 20; 23 5 26 0 16 15 18 6; 30 6 18 29 1 24 11 9 | 710, 746, 760 | 83, 83, 86 | 656, 711, 705 |
+| Afterwards | 38 35 28 0 0 0 0 0; 42 32 39 16 3 0 0 0; 27 0 0 0 0 0 0 0 | 712, 732, 719 | 73, 78, 83 | 652, 717, 655 |
+
+So the state now lasts once it is reached. The times differ by less than their noise, and ten relays send too few separate offers to show that change. No run on real hosts has compared these rules.
+
 ## What failed
 
 | Attempt | Result at 68% |
