@@ -18,6 +18,17 @@ queued actions 7. The resident heap is about twice that. So half of it is free p
 A thread reads `/proc/self/statm` every 10 to 250 ms, depending on the free part. As the heap or the imports grow, the write queue shrinks from 128 to 64 MiB,
 and then the cache to half of its size. The pool unmaps what they no longer need. A heap above 96 MiB is trimmed, for at most 0.5% of the time.
 
+**Under a real limit.** A producer in a cgroup of 512 MiB caught up on 125,000 unfinalized blocks, read six witnesses of 60 MiB, restarted, and read six more (one loaded machine).
+
+| Build | Peak resident MiB of each run: catch-up, restart |
+|---|---|
+| Without the budget | 522, killed for lack of memory |
+| The first budget | 497, 524 |
+| Its thread does not wait for the core's lock, and measures twice as often | 483, 499; 483, 525 |
+| **The pool also leaves the queue's share unmapped** | 427, 458; 431, 433; 430, 448 |
+
+The lock was the wrong guess, or not the whole cause: a pool that filled the budget left too little for the view's sudden growth of the heap. Resident memory includes code, which the kernel can reclaim.
+
 An embedded relay has no such thread, because the process's heap is the validator's.
 
 **Limits.** The cache stops at half, so that a large archive keeps a useful one. A heap above about 200 MiB at a producer, or 265 elsewhere, therefore exceeds the total if the cache,
