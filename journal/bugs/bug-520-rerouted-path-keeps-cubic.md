@@ -10,5 +10,5 @@
 
 **Cost.** The new connection starts with a small window, so the block in flight and the next one can still take up to 6 s (simulated).
 
-**Tests.** `lossy_paths_that_lengthen_are_on_time_from_the_third_block_on` in `tools/simulator/tests/estimates.rs`, `asks_for_a_new_connection_only_if_a_longer_path_loses_packets` in `crates/primitives/tests/socket_policy.rs`,
+**Tests.** `lossy_paths_that_lengthen_are_on_time_from_the_third_block_on` in `tools/simulator/tests/estimates.rs`, `asks_for_a_new_connection_only_if_a_longer_path_has_random_loss` in `crates/primitives/tests/socket_policy.rs`,
 and `sample_replaces_the_connection_of_an_identity_at_most_once_a_minute` in `crates/peers/tests/rules/dialing.rs`.

@@ -11,7 +11,7 @@
 //!   packets, so a restart ends in CUBIC. If that path loses packets, only a new connection helps.
 //! - **Buffers.** A direction gets the large buffer once it carries half of the small one in a round trip.
 
-use crate::{MIB, MILLISECOND_US, SECOND_US, Timestamp};
+use crate::{KIB, MIB, MILLISECOND_US, SECOND_US, Timestamp};
 
 /// Holds one round trip of a long path at a tenth of a 1 Gbit/s link, with room for a burst.
 pub const SOCKET_BUFFER_BYTES: u64 = 4 * MIB;
@@ -30,6 +30,8 @@ const RESTART_INTERVAL_US: u64 = SECOND_US;
 const LOST_PACKET_COUNT_MIN: u64 = 2;
 /// A path counts as lossy for this many bytes. Rarer loss does not limit CUBIC on a short one.
 const LOSS_LIFETIME_BYTES: u64 = 64 * MIB;
+/// With fewer acknowledged bytes for each lost packet, the delay is that of an overflowing queue.
+const RANDOM_LOSS_BYTES_MIN: u64 = 32 * KIB;
 /// A queue drains within the deadline, so a longer path must outlast it to replace its connection.
 const LENGTHENED_US_MIN: u64 = 1500 * MILLISECOND_US;
 
@@ -88,7 +90,7 @@ pub struct SocketPolicy {
     is_lossy: bool,
     /// Since when the core has found the path longer than it was.
     lengthened_at: Option<Timestamp>,
-    /// Packets were lost since the minimum round trip became stale.
+    /// The latest loss was a random one, and the minimum round trip has been stale since then.
     has_stale_loss: bool,
     has_large_buffers: [bool; 2],
 }
@@ -160,25 +162,25 @@ impl SocketPolicy {
         // A pause of either host causes retransmissions, whose DSACKs arrive before the next sample.
         let lost_count = state.lost_packet_count.min(previous.lost_packet_count);
         let has_new_loss = lost_count >= self.loss_base.0 + LOST_PACKET_COUNT_MIN;
+        if has_new_loss {
+            let loss_bytes =
+                (state.carried_bytes[1] - self.loss_base.1) / (lost_count - self.loss_base.0);
+            self.has_stale_loss = loss_bytes >= RANDOM_LOSS_BYTES_MIN;
+        }
         if has_new_loss || state.carried_bytes[1] >= self.loss_base.1 + LOSS_LIFETIME_BYTES {
             (self.loss_base, self.is_lossy) = ((lost_count, state.carried_bytes[1]), has_new_loss);
         }
-        SocketChanges { restart: self.select_restart(now, state, has_new_loss), enlarges_buffers }
+        SocketChanges { restart: self.select_restart(now, state), enlarges_buffers }
     }
 
-    fn select_restart(
-        &mut self,
-        now: Timestamp,
-        state: &TcpState,
-        has_new_loss: bool,
-    ) -> Option<Algorithm> {
+    fn select_restart(&mut self, now: Timestamp, state: &TcpState) -> Option<Algorithm> {
         if self.setting == AlgorithmSetting::Other {
             return None;
         }
         let is_longer = state.smoothed_rtt_us > BBR_WINDOW_GAIN * state.min_rtt_us;
         // Delayed acknowledgements of small frames also raise the round trip, but leave nothing unsent.
         let is_stale = is_longer && (self.lengthened_at.is_some() || state.has_unsent_bytes);
-        self.has_stale_loss = is_stale && (self.has_stale_loss || has_new_loss);
+        self.has_stale_loss &= is_stale;
         let prefers_bbr = self.setting == AlgorithmSetting::Bbr
             || self.is_long_path
             || self.is_lossy

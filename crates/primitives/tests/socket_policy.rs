@@ -94,17 +94,19 @@ fn restart_waits_for_the_end_of_loss_recovery() {
 }
 
 #[test]
-fn asks_for_a_new_connection_only_if_a_longer_path_loses_packets() {
+fn asks_for_a_new_connection_only_if_a_longer_path_has_random_loss() {
     for (is_lengthened, rtt_ms, loss_count, expected_ms) in [
         (true, 120, 5, Some(1500)),
         (true, 120, 0, None),
         (true, 80, 5, None),
         (false, 120, 5, None),
+        (true, 120, 50, None),
     ] {
         let mut policy = SocketPolicy::new(0, AlgorithmSetting::Automatic, 40_000);
         policy.handle_path_change(0, is_lengthened);
         let replacement_ms = (100..10_000).step_by(100).find(|time_ms| {
-            let state = add_loss(build_state(rtt_ms, 40), loss_count * time_ms / 100, 0);
+            let state =
+                add_loss(build_state(rtt_ms, 40), loss_count * time_ms / 100, time_ms / 100);
             policy.update_state(time_ms * 1000, &add_backlog(state));
             policy.needs_replacement()
         });
