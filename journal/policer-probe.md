@@ -29,6 +29,6 @@ On real processes the probe costs more than in the simulator. One machine, a pol
 | 0.5.0 | 1.50, 1.60, 1.38 | 1.26; 1.29 | 1,800 to 2,100 |
 | With the probe | 1.30, 1.39, 1.66 | 1.33; 1.46 | 9,500 to 10,200 |
 
-That is nearly as many retransmissions as with a forgotten rate, so some probes probably fail to confirm it. That was not traced.
+That is nearly as many retransmissions as with a forgotten rate. [Bug 615](bugs/bug-615-probe-fails-to-confirm-policer.md) has the trace and the fix.
 
 A policer whose bucket holds more than 60 ms of its rate passes the probe. Its rate is then found again in each block, as in the first row.

@@ -62,4 +62,15 @@ Ten nodes, of which one's round trips go from 40 to 120 ms, with 0.2% loss; 60 M
 | **1.5 s, also between blocks** | 2,824; 5,445; 1,682; 1,402 |
 
 One block always meets cold connections. With four nodes and 20 MiB, the last rule has 872 in the third block, against 1,078. Half a second is best here, but the queue of a slow link can pass for a longer path for that long.
+A loss counts only with 32 KiB or more for each lost packet, because a full queue of a slow link also passes for a longer path.
+Requiring a backlog of four samples as well was meant to spare small witnesses. It spared none in 12 cases, and made the third block 440 ms slower.
+
+A step below 40 ms is not reported, so its connections stay. From 4 to 34 ms with 0.5% loss, blocks of 20 MiB take 2.3 s on average and up to 8.9 s, against 19 s with the roles' rules
+(`lossy_paths_that_lengthen_by_30_ms_are_on_time_again`). A lower threshold was not tried.
+
 BBR without restarts was not built: it needs 10 s to measure the path, and starves meanwhile.
+
+## The corpus
+
+The family `link-faults` has loss, longer paths, a briefly policed producer, slow receivers, and a gateway with near or distant upstream peers. It guards against collapses, but 0.5.0's simulator passed five sampled cases too.
+A draft with slow receivers from the first block on showed another fault, also without these changes: after 10 MiB at 30 to 50 Mbit/s, such a node took up to 4.7 s for the next witness of 1 MiB.

@@ -190,6 +190,24 @@ fn lossy_paths_that_lengthen_are_on_time_from_the_third_block_on() {
     assert!(latencies_ms[3..].iter().all(|it| *it <= 1500.0), "{latencies_ms:?}");
 }
 
+/// An expected failure: the core reports no step below 40 ms, so the connections are not replaced.
+#[test]
+#[should_panic(expected = "the last block is late after a small step")]
+fn lossy_paths_that_lengthen_by_30_ms_are_on_time_again() {
+    let report = simulate_scenario(
+        "
+        seed = 1
+        chain = { block_count = 5, witness_kib = [20480], producer_indexes = [0] }
+        groups = [{ region = 'eu', node_count = 4, uplink_mbit = 1000, downlink_mbit = 1000 }]
+        links = [{ between = ['eu', 'eu'], rtt_ms = 4, loss_percent = 0.5 }]
+        faults = [{ kind = 'delay_paths', delay_ms = 15, at_ms = 1990, nodes.indexes = [1] }]
+        ",
+    );
+    let latency_ms = report.blocks[4].last_node_ms.unwrap();
+    assert!(latency_ms <= 10_000.0, "{latency_ms} ms");
+    assert!(latency_ms <= 1500.0, "the last block is late after a small step: {latency_ms} ms");
+}
+
 /// The start and the length of each delay spike on the producer's paths, in ms. They were drawn at
 /// random for 46% of the time, which is the steal time of one producer among 1,000 hosts.
 const DELAY_SPIKES_MS: [(i32, u32); 24] = [

@@ -34,6 +34,8 @@ pub enum Family {
     Followers,
     /// Nodes read old blocks from archives, with failures and attacks.
     History,
+    /// Lossy paths, some of which lengthen, a briefly policed producer, slow receivers and a follower group.
+    LinkFaults,
 }
 
 impl Family {
@@ -65,7 +67,7 @@ impl Family {
             Self::Failures => 1050.0,
             Self::Attacks | Self::EverySecond | Self::History | Self::Followers => 1200.0,
             Self::Sentries => 1300.0,
-            Self::Mesh => 1500.0,
+            Self::Mesh | Self::LinkFaults => 1500.0,
             Self::Sustained => 1100.0,
             Self::TenGigabit => 260.0,
             Self::LinkOverload | Self::CpuOverload => return None,

@@ -7,6 +7,7 @@ mod disruptions;
 mod family;
 mod followers;
 mod history;
+mod link_faults;
 mod measurement;
 mod networks;
 mod scenario;

@@ -10,6 +10,7 @@ use witness_scenario::{
 use super::disruptions::{add_disruptions, choose_item};
 use super::followers::add_follower_groups;
 use super::history::{HISTORY_BLOCK_COUNT, HISTORY_WITNESS_KIB, add_history};
+use super::link_faults::{self, add_link_faults};
 use super::networks::{Network, list_regions};
 use super::{Case, Family};
 use crate::calibration::FRAMING_FACTOR;
@@ -44,7 +45,9 @@ pub fn draw_plan(family: Family, seed: u32, node_count_max: usize) -> Plan {
 
 /// Every tenth seed has 1,000 nodes. The others have 100 to 1,000, with a median of 180.
 fn draw_node_count(family: Family, seed: u32, rng: &mut impl Rng) -> usize {
-    if family.is_overloaded() || matches!(family, Family::Sustained | Family::History) {
+    if family.is_overloaded()
+        || matches!(family, Family::Sustained | Family::History | Family::LinkFaults)
+    {
         rng.random_range(100..=LONG_CASE_NODE_COUNT_MAX)
     } else if seed % 10 == 9 {
         Case::NODE_COUNT_MAX
@@ -62,7 +65,11 @@ fn draw_scenario(family: Family, node_count: usize, rng: &mut impl Rng) -> Scena
         Family::History => Some(1.0 / 3.0),
         _ => None,
     };
-    let follower_count = if family == Family::Followers { node_count / 2 } else { 0 };
+    let follower_count = match family {
+        Family::Followers => node_count / 2,
+        Family::LinkFaults => link_faults::FOLLOWER_COUNT,
+        _ => 0,
+    };
     let node_count = node_count - follower_count;
     let Network { groups, links } = match attack_probability {
         Some(_) if node_count >= Case::NODE_COUNT_MIN => Network::draw(node_count, &host, rng),
@@ -81,7 +88,9 @@ fn draw_scenario(family: Family, node_count: usize, rng: &mut impl Rng) -> Scena
     if let Some(probability) = attack_probability {
         add_disruptions(&mut scenario, probability, rng);
     }
-    if follower_count > 0 {
+    if family == Family::LinkFaults {
+        add_link_faults(&mut scenario, rng);
+    } else if follower_count > 0 {
         add_follower_groups(&mut scenario, follower_count, rng);
     }
     if family == Family::History {
@@ -93,6 +102,10 @@ fn draw_scenario(family: Family, node_count: usize, rng: &mut impl Rng) -> Scena
     // Exactly one rotation. Under overload it falls among the full witnesses.
     let end = if family.is_overloaded() { OVERLOAD_BLOCK_COUNT } else { chain.block_count };
     chain.rotation_block_count = rng.random_range(chain.block_count.div_ceil(2)..end);
+    if family == Family::LinkFaults {
+        // The policed producer also publishes the first larger witness.
+        chain.rotation_block_count = chain.block_count - 1;
+    }
     chain.witness_kib = WitnessSizes::Cycled(sizes_kib);
     scenario
 }
@@ -146,6 +159,7 @@ fn draw_witness_sizes_kib(family: Family, scenario: &Scenario, rng: &mut impl Rn
         Family::History => {
             (0..HISTORY_BLOCK_COUNT).map(|_| rng.random_range(HISTORY_WITNESS_KIB)).collect()
         }
+        Family::LinkFaults => link_faults::WITNESSES_KIB.into(),
         Family::Sustained => vec![FULL_WITNESS_KIB; SUSTAINED_BLOCK_COUNT],
         _ if family.is_overloaded() => {
             [&[FULL_WITNESS_KIB; OVERLOAD_BLOCK_COUNT][..], &RECOVERY_WITNESSES_KIB].concat()
