@@ -92,6 +92,8 @@ Figures with * preceded the order of absent chunks, below. The false round trips
 
 ## What is left
 
+[Later changes](scatter-recovery.md#a-repeat-is-not-a-loss) shortened the delays from inverted offers and from trickling peers.
+
 - **Liars that invert their offers can still make a block late:** 2,116 in one of four blocks with a fifth beside the producer. That run was not traced. With three quarters of the producer's region lying, 120 nodes took 1,882 to 1,997.
   Such liars look like honest recipients, and take their share of the repeats. The expected failure is `block_meets_the_deadline_if_most_recipients_invert_their_offers` in `tools/simulator/tests/promises/late_blocks.rs`.
   Untried: a larger pool, so that the faulty fifth is a third of it; and the offers of the producer's distant neighbors as a tie-break, since the fifth cannot be most of both groups.

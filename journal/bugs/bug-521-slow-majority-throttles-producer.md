@@ -1,4 +1,4 @@
-# Bug 521: a majority with slow uplinks throttles the fast nodes (open)
+# Bug 521: a majority with slow uplinks throttles the fast nodes
 
 **Found by** a language model that wrote none of the code, testing live delivery on real processes.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The scatter is paced to the roster's median `uplink_mbit`, and peers request nothing from an origin.
 
-**Fix.** None yet. Untried: pace it to the sum that its recipients can forward.
+**Fix.** If the median node would miss the deadline at its own rate, the producer sends a copy in a quarter of the deadline, at most at the rate of the fastest other node. See [the options](../scatter-recovery.md#a-roster-with-a-slow-majority).
 
-**Test.** The expected failure `fast_nodes_meet_the_deadline_beside_a_majority_with_slow_uplinks` in `tools/simulator/tests/promises/rates.rs`: 2,736 ms, with a bound of 3,200, against 484 with three slow nodes (simulated).
+**Cost.** Nodes with slow downlinks, which are late either way, take up to 15% longer for one witness, and 30 to 50% if witnesses arrive faster than their links carry them. Where the median node is just on time, the fast ones still finish with it.
+
+**Test.** `fast_nodes_meet_the_deadline_beside_a_majority_with_slow_uplinks` in `tools/simulator/tests/promises/rates.rs`: 2,736 ms before (simulated).

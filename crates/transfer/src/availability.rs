@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use witness_link::{Link, Links, Timing};
+use witness_link::{INBOUND, Link, Links, Timing};
 use witness_primitives::{PeerKey, PeerMap, PeerSet, Timestamp};
 use witness_wire::{ChunkSet, ChunkSummary, Progress, iterate_word};
 
@@ -520,9 +520,14 @@ impl Availability {
         timing: &Timing,
     ) -> u64 {
         let policy = link.get_policy();
+        // A producer's frames queue in its host if that lacks CPU time, of which each offer takes more.
+        let is_backlogged = exchange.is_origin
+            && exchange.is_complete()
+            && link.is_roster_neighbor()
+            && link.get_queue_delay_us(INBOUND) > 2 * timing.queue_us;
         let mut interval_us = match policy.service_class {
             crate::ServiceClass::Preferred => timing.tick_us,
-            _ if policy.is_fallback || !policy.is_neighbor => timing.offer_us * 3,
+            _ if policy.is_fallback || !policy.is_neighbor || is_backlogged => timing.offer_us * 3,
             _ => timing.offer_us,
         };
         // A peer in a fixed mesh has few other sources.

@@ -8,6 +8,7 @@ mod links;
 mod meshes;
 mod outages;
 mod overload;
+mod producers;
 mod ranges;
 mod rates;
 mod regressions;
