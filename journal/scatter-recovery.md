@@ -4,7 +4,7 @@ Times are ms at the last node, for 60 MiB, and simulated unless stated. A *slow*
 
 ## Peers that pause in mid-block
 
-With 1,000 nodes and a slow producer in Tokyo, a block takes about 950 without a fault. A pause of all its peers 560 into the block made that 1,526. A trace of the scatter, in ms after the pause:
+With 1,000 nodes and a slow producer in Tokyo, a block takes about 930 without a fault. A pause of all its peers 560 into the block made that 1,526. A trace of the scatter, in ms after the pause:
 
 | Step | Before | Now |
 |---|--:|--:|
@@ -21,7 +21,7 @@ With 1,000 nodes and a slow producer in Tokyo, a block takes about 950 without a
 A recipient offers new chunks every 45 at least, whatever waits in the producer's host. So one that owes an acknowledgement and has sent nothing for 60 is *silent*: it gets no chunk, and gives no sample.
 Silent and withholding recipients count toward the dial, and a dialed node joins beside them. Neither state is a failure, so a short pause costs a peer nothing. The separate count of withheld chunks is gone.
 
-**The floor** is the block without a fault, plus the uplink time that is lost: 100 in flight, 60 of silence, 35 to the second region, and 35 for the handshake. That is about 1,180.
+**The floor** is the block without a fault, plus the uplink time that is lost: up to 100 in flight, 60 of silence, 35 to the second region, and 35 for the handshake. That is 1,060 to 1,160 for Tokyo.
 
 | Pause at | 100 | 200 | 300 | 400 | 500 | 560 | 620 |
 |---|--:|--:|--:|--:|--:|--:|--:|
@@ -44,7 +44,8 @@ Now only a chunk that its recipient must push on can become lost.
 | Case | Before | Now |
 |---|--:|--:|
 | 120 nodes, 60% of the producer's region invert their offers: mean, worst | 1,471, 1,805 (four seeds) | 1,184, 1,225 (six) |
-| The same with 75% | 1,938, 1,997 | 1,519, 1,620 |
+| `targets/inverted-offers-800`: the worst block | 2,116 (four blocks) | 1,102 (six, with other seeds) |
+| 120 nodes, 75% invert their offers | 1,938, 1,997 | 1,519, 1,620 |
 | 75% fake the spread. The nine honest recipients limit it | 1,540, 1,566 | 1,539, 1,565 (three) |
 | 100 healthy nodes, ten blocks, this rule alone | 784 | 766 |
 | `attacks/neighbors-trickle-late`, with the dials above | 1,453 | 1,140 |
