@@ -47,6 +47,8 @@ Now only a chunk that its recipient must push on can become lost.
 | `targets/inverted-offers-800`: the worst block | 2,116 (four blocks) | 1,102 (six, with other seeds) |
 | 120 nodes, 75% invert their offers | 1,938, 1,997 | 1,519, 1,620 |
 | 75% fake the spread. The nine honest recipients limit it | 1,540, 1,566 | 1,539, 1,565 (three) |
+| 800 nodes, 80 of the producer's peers fake the spread | 1,677 | 1,557; 1,654. Still late |
+| 120 nodes at 100 Mbit/s, all of its peers do; four seeds | 5,020, 5,974 | 4,404, 4,879 |
 | 100 healthy nodes, ten blocks, this rule alone | 784 | 766 |
 | `attacks/neighbors-trickle-late`, with the dials above | 1,453 | 1,140 |
 | 250 nodes at 100 Mbit/s, a fifth trickles the last chunks; eight seeds | 1,432, 1,486 | 1,428, 1,486 |
