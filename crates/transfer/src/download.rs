@@ -12,6 +12,7 @@ use crate::scheduler::{Download, Scheduler, get_core_wait_us};
 use crate::table::Table;
 use crate::transfer::Transfer;
 use crate::transfers::history::{compute_window_share, is_prefetch_paused};
+use crate::uplink::sends_first_copy;
 
 /// A download is finishing once it lacks at most one chunk in this many.
 const FINISHING_DIVISOR: u32 = 32;
@@ -36,10 +37,15 @@ pub(crate) fn request_chunks<S: ChunkScheme>(
     let ids: Vec<_> =
         table.list_transfers().iter().filter(|it| !it.is_complete()).map(|it| it.id).collect();
     let is_prefetch_paused = is_prefetch_paused(now, &live_ids, table, outbox);
+    // Even a tenth of the window can fill the link from near peers, and so take the cores.
+    let is_catch_up_paused = (is_prefetch_paused && outbox.links.is_starved())
+        || sends_first_copy(now, table.list_transfers(), outbox);
     for id in ids {
         let has_memory = table.bodies.find_body(&id).is_some();
         let Some(transfer) = table.find_transfer_mut(&id) else { continue };
-        if is_prefetch_paused && transfer.lifecycle.is_prefetch && !transfer.lifecycle.is_live() {
+        let is_paused =
+            is_catch_up_paused || (is_prefetch_paused && transfer.lifecycle.is_prefetch);
+        if is_paused && !transfer.lifecycle.is_live() {
             transfer.lifecycle.record_wait(now);
             check_trickle(now, true, transfer, outbox);
             continue;

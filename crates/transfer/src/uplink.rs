@@ -92,6 +92,17 @@ impl Transfer {
     }
 }
 
+/// Returns true if this node sends the first copy of one live witness, which needs the whole link.
+/// With a backlog of them it returns false, so that old witnesses never starve.
+pub(crate) fn sends_first_copy<S: ChunkScheme>(
+    now: Timestamp,
+    transfers: &[Transfer],
+    outbox: &Outbox<S>,
+) -> bool {
+    let mut unsent = transfers.iter().filter(|it| it.lifecycle.is_live() && it.has_unsent_chunks());
+    unsent.next().is_some_and(|it| it.needs_whole_link(now, outbox)) && unsent.next().is_none()
+}
+
 /// Returns the clients of `transfer`, which is not live, that exchange forecasts and lack one of
 /// `live_transfers` that needs the whole link. Most of their live requests are parked, so the order
 /// of `URGENCIES` alone would fill their downlinks with old chunks just before the live ones arrive.
@@ -177,7 +188,9 @@ impl Uplink {
             return;
         }
         let live_count = transfers.iter().take_while(|it| it.lifecycle.is_live()).count();
-        for (position, work) in list_work(transfers, self.sent_count) {
+        let served_count =
+            if sends_first_copy(now, transfers, outbox) { live_count } else { transfers.len() };
+        for (position, work) in list_work(&transfers[..served_count], self.sent_count) {
             let paced_peers = match position < live_count {
                 true => Vec::new(),
                 false => {

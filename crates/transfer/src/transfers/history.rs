@@ -44,11 +44,7 @@ pub(crate) fn is_prefetch_paused<S: ChunkScheme>(
     outbox: &Outbox<S>,
 ) -> bool {
     let [id] = live_ids else { return false };
-    table.find_transfer(id).is_some_and(|live| {
-        let transfer_us = f64::from(live.get_chunk_count()) * outbox.links.get_download_chunk_us();
-        transfer_us > outbox.timing.queue_us as f64
-            && live.lifecycle.get_age_us(now) < outbox.timing.deadline_us
-    })
+    table.find_transfer(id).is_some_and(|live| live.needs_whole_link(now, outbox))
 }
 
 /// Lets `holder` count as having offered the whole witness.
