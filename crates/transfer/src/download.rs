@@ -39,6 +39,7 @@ pub(crate) fn request_chunks<S: ChunkScheme>(
     let is_prefetch_paused = is_prefetch_paused(now, &live_ids, table, outbox);
     // Even a tenth of the window can fill the link from near peers, and so take the cores.
     let is_catch_up_paused = (is_prefetch_paused && outbox.links.is_starved())
+        || outbox.upload_ends_at.is_some_and(|ends_at| now < ends_at)
         || sends_first_copy(now, table.list_transfers(), outbox);
     for id in ids {
         let has_memory = table.bodies.find_body(&id).is_some();

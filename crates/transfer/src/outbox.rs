@@ -75,12 +75,14 @@ pub(crate) struct Outbox<S: ChunkScheme> {
     pub timing: Timing,
     /// The size of this node's memory cache, which it takes for its peers' too.
     pub memory_cache_bytes: u64,
+    /// Until this time, this node's producer is expected to be uploading a witness.
+    pub upload_ends_at: Option<Timestamp>,
     outputs: VecDeque<Output<S>>,
 }
 
 impl<S: ChunkScheme> Outbox<S> {
     pub fn new(links: Links, timing: Timing, memory_cache_bytes: u64) -> Self {
-        Self { links, timing, memory_cache_bytes, outputs: VecDeque::new() }
+        Self { links, timing, memory_cache_bytes, upload_ends_at: None, outputs: VecDeque::new() }
     }
 
     pub fn push_output(&mut self, output: Output<S>) {

@@ -110,6 +110,11 @@ impl<S: ChunkScheme> Node<S> {
         self.store.check_publish(block)
     }
 
+    /// Call it when the upload of a witness begins. Catch-up then leaves the cores to its hashing.
+    pub fn begin_upload(&mut self, now: Timestamp) {
+        self.transfers.begin_upload(now);
+    }
+
     /// Returns known blocks of the producer of `block`. A signing record that lacks one of them may also
     /// lack `block`.
     pub fn list_adjacent_signed_blocks(&self, block: BlockId) -> Vec<BlockId> {

@@ -115,6 +115,7 @@ async fn receive_upload(
         check_witness_len(witness_len, len_max)?;
     }
     find_signer(api, block, query)?;
+    api.relay.engine.update_node(|node, now| node.begin_upload(now));
     let inspecting_api = api.clone();
     let body =
         Body::new(body.inspect_frame(move |_| inspecting_api.read_priority.reserve_thread()));

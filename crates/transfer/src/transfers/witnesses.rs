@@ -14,6 +14,15 @@ use crate::selection::Selection;
 use crate::transfer::build_announce;
 
 impl<S: ChunkScheme> Transfers<S> {
+    /// Pauses the downloads of old witnesses until the publish, for at most a third of the deadline.
+    /// Uploads that end in no publish pause them for at most a quarter of the time.
+    pub fn begin_upload(&mut self, now: Timestamp) {
+        let deadline_us = self.outbox.timing.deadline_us;
+        if self.outbox.upload_ends_at.is_none_or(|ends_at| now > ends_at + deadline_us) {
+            self.outbox.upload_ends_at = Some(now + deadline_us / 3);
+        }
+    }
+
     /// Notes a commitment that the store has just reserved. Only such a one can become live.
     pub fn add_commitment(&mut self, now: Timestamp, id: CommitmentId) {
         self.finish_searches();
@@ -111,6 +120,7 @@ impl<S: ChunkScheme> Transfers<S> {
             it.scatter.is_some()
                 || (it.lifecycle.is_live() && exchanges.any(|(_, it)| it.get_offered_count() > 0))
         });
+        self.outbox.upload_ends_at = None;
         if is_in_memory && is_spreading {
             return;
         }

@@ -45,6 +45,9 @@ impl Host {
             };
             if self.check_publish(block, context) {
                 self.validator.publishes[index].is_in_progress = true;
+                if let Some(relay) = &mut self.relay {
+                    relay.call_node(context.now, |node, now| node.begin_upload(now));
+                }
                 let len = self.setup.plan.blocks[block].witness_len;
                 self.allocate_buffers(len, Thread::Api, context);
                 let cost = compute_byte_cost(len, PUBLISH_CPU_PER_BYTE);
