@@ -20,7 +20,8 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [mesh-push](mesh-push.md) | Dissemination without a roster |
 | [mesh-priorities](mesh-priorities.md) | The order and the rate of replies in a mesh |
 | [mesh-and-sentry-tails](mesh-and-sentry-tails.md) | Regular probes, first copies first, and sentries that delegate their pushes |
-| [backlog-beside-live-blocks](backlog-beside-live-blocks.md) | Four limits on a restarted node's catch-up that were built and removed; the scenarios that stay late |
+| [backlog-beside-live-blocks](backlog-beside-live-blocks.md) | Four limits on a restarted node's catch-up, and their first removal; the scenarios that stay late |
+| [mesh-margin](mesh-margin.md) | Where a mesh's time goes; early pushes, slow start after a restart, and catch-up that yields to live blocks |
 | [cubic-until-loss](cubic-until-loss.md) | CUBIC on short paths until the first loss gained nothing on one machine; [socket-policy](socket-policy.md) adopted it later |
 | [socket-policy](socket-policy.md) | One rule selects each connection's congestion control and buffers from its round trip, loss and load |
 | [rate-controller](rate-controller.md) | The rate of each direction follows the delivery rate; four designs and their numbers |

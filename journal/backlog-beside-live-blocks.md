@@ -1,7 +1,7 @@
 # A restarted node's backlog beside a live block
 
-**None of these rules is in the code.** Each gains on its own set, but together they make one read of `mesh/region-loss` late, and no other combination was checked with all scenarios.
-The commit "Limit a restarted node's backlog beside a live block" has them with their tests, and the next commit removes them.
+**Three of these four rules are in the code again**, after [later work](mesh-margin.md) gained the margin that they needed. The rule on the sum of the rate limits is not.
+This entry describes the first attempt, in which all four were removed.
 
 ## Problem and method
 

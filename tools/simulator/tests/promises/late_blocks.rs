@@ -110,9 +110,8 @@ fn gateway_whose_only_upstream_peer_produces_meets_its_bound() {
 }
 
 /// Node 0 has cores of half the speed. It misses four blocks, and restarts 2.2 s before its own.
-#[test]
-#[should_panic(expected = "a block is late with seed")]
-fn slow_producer_that_fetches_missed_witnesses_meets_the_deadline() {
+/// Returns the scenario without that fault, and with it.
+fn format_slow_producer_scenarios() -> [String; 2] {
     let [uk, eu, ap] = [("uk", 1), ("eu", 6), ("ap", 3)]
         .map(|(region, node_count)| format_group(region, node_count, 1000));
     let scenario = format!(
@@ -127,9 +126,29 @@ fn slow_producer_that_fetches_missed_witnesses_meets_the_deadline() {
             {{ between = ['uk', 'eu'], rtt_ms = 18 }},
         ]"
     );
-    crate::check_scenario(&scenario);
     let fault = "kind = 'crash', at_ms = 100, duration_ms = 7700, nodes = { fraction = 1.0, region = 'uk' }";
-    assert_on_time(Rule::MissedDeadline, 1..=4, &format!("{scenario}\nfaults = [{{ {fault} }}]"));
+    let faulty_scenario = format!("{scenario}\nfaults = [{{ {fault} }}]");
+    [scenario, faulty_scenario]
+}
+
+#[test]
+#[should_panic(expected = "a block is late with seed")]
+fn slow_producer_that_fetches_missed_witnesses_meets_the_deadline() {
+    let [scenario, faulty_scenario] = format_slow_producer_scenarios();
+    crate::check_scenario(&scenario);
+    assert_on_time(Rule::MissedDeadline, 1..=4, &faulty_scenario);
+}
+
+/// The upper bound of the test above. With catch-up beside the upload, the mean is about 1,690 ms.
+#[test]
+fn producer_pauses_its_catch_up_from_the_start_of_the_upload() {
+    let [_, scenario] = format_slow_producer_scenarios();
+    let measure_block_ms = |seed| {
+        let plan = Plan::parse(&format!("seed = {seed}\n{scenario}")).unwrap();
+        check_history(&run_scenario(&plan).unwrap()).unwrap().blocks[5].last_node_ms.unwrap()
+    };
+    let mean_ms = (1..=12).map(measure_block_ms).sum::<f64>() / 12.0;
+    assert!(mean_ms < 1650.0, "the mean block took {mean_ms} ms");
 }
 
 /// Case 960004 of the corpus family `every-second`, with a quarter of the nodes, and a tenth of the bytes and rates.

@@ -62,3 +62,23 @@ fn old_downloads_of_a_restarted_node_evict_no_unread_live_witness() {
         assert!(block.last_node_ms.is_some_and(|it| it < 4000.0), "{block:?}");
     }
 }
+
+/// Node 2 returns 300 ms before block 4, and still lacks earlier witnesses during block 5.
+#[test]
+fn starved_host_pauses_its_backlog_for_a_live_witness() {
+    let measure_last_block_ms = |seed| {
+        let plan = Plan::parse(&format!(
+            "seed = {seed}
+            chain = {{ block_count = 6, witness_kib = [61440], producer_indexes = [0, 0, 0, 0, 0, 1], rotation_block_count = 1 }}
+            groups = [{{ region = 'eu', node_count = 16, uplink_mbit = 1000, downlink_mbit = 1000 }}]
+            links = [{{ between = ['eu', 'eu'], rtt_ms = 2 }}]
+            hosts = [{{ tunnel = true }}, {{ nodes.indexes = [2], steal_percent = {{ min = 55, max = 60 }} }}]
+            faults = [{{ kind = 'crash', at_ms = -100, duration_ms = 7800, nodes.indexes = [2] }}]"
+        ));
+        let history = run_scenario(&plan.unwrap()).unwrap();
+        check_history(&history).unwrap().blocks[5].last_node_ms.unwrap()
+    };
+    // One run varies by 300 ms with the steal time.
+    let times_ms = [11, 12, 13, 14, 15, 16, 17, 18, 19].map(measure_last_block_ms);
+    assert!(times_ms.iter().sum::<f64>() < 1500.0 * times_ms.len() as f64, "{times_ms:?}");
+}
