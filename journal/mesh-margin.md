@@ -54,7 +54,9 @@ The pushes add 0.001 to the download ratio, and the pacing up to 0.005. [Bug 587
 | `hosts/1000/mesh-faults` | The block at the pause | The blocks after the restart |
 |---|--:|--:|
 | Before | 1,489 | 1,365 and 1,424. Earlier builds: up to 1,633 |
-| The mesh rules, in two builds | 1,356; 1,356 | 1,258 and 1,447; 1,337 and 1,403 |
+| The mesh rules, in four builds | 1,356 each | 1,258 to 1,409, and 1,447, 1,403, **1,504** and 1,351 |
+
+The last figures are all of one node, which has restarted and has only distant peers. The next node took at most 1,364. **So the scenario can still fail after a change of timing.**
 
 ## Tried and removed
 
@@ -70,9 +72,11 @@ The pushes add 0.001 to the download ratio, and the pacing up to 0.005. [Bug 587
 | A price for the server's backlog, for chunks with slack | −1, −15 and −6, each ± 7, with three weights |
 | No long rounds; rounds of at most 2 ms | −16 ± 3, but they save CPU time; +12 ± 5 |
 | Rate limits that add up to at most 1: as in the earlier entry; weighted by each peer's recent rate | −4 ± 4 and −6 ± 5, Distant −10 ± 13; Distant +5 ± 10. The lower limits cost what the overflow had |
-| Padding one round trip earlier; a first step of 42 KiB; four times as much beside a download | Distant: +24 ± 10 and −22 ± 12; +112 ± 15; +17 ± 13 |
+| Padding one round trip earlier; a first step of 42 KiB; four times as much beside a download | Distant: +24 ± 10, −22 ± 12 and −18 ± 10; +112 ± 15; +17 ± 13 |
 | No pacing of old chunks in slow start; a hundredth of the link | Distant: −14 ± 11 and +20 ± 15; +24 ± 13 |
 | Every node pauses its catch-up beside a large live witness | Starved: −49 ± 11. The small region that was cut off: −38 ± 12. Not kept, because its cost to catch-up under sustained load was not measured |
+| For a node with only new connections: rate limits that add up to 1; to 1.15; no new requests for old chunks | Distant: +42 ± 10; +25 ± 10; +19 ± 8 |
+| Old chunks at a hundredth of the link once a connection has carried 1 MiB; 3 MiB | Distant: +21 ± 10; −9 ± 10 |
 
 ### Wrong guesses
 
