@@ -12,6 +12,7 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [swarm](swarm.md) | The producer scatters, receivers push once, and one scheduler pulls the rest |
 | [bounded-producer](bounded-producer.md) | At most 48 recipients for each witness, standby peers, dials after a mass failure, and a second push |
 | [influence-of-peers](influence-of-peers.md) | Only chosen peers count, a quorum of recipients has chunks repeated, and a trickle is no progress |
+| [scatter-recovery](scatter-recovery.md) | Silent recipients cause a dial before their timeouts; a starved producer's floor; the rate beside a slow majority |
 | [followers](followers.md) | A follower group is a roster whose gateways observe the validators and scatter what they pull |
 | [late-blocks](late-blocks.md) | The causes of late blocks, and each rule switched off alone |
 | [push-and-parity](push-and-parity.md) | A push reaches a few peers in each region, and the origin repeats lost chunks instead of sending parity |

@@ -81,7 +81,15 @@ fn block_meets_the_deadline_if_the_producers_peers_trickle_its_last_chunks() {
         ]
         adversaries = [{{ kind = 'trickle', mbit = 0.1, at_ms = 400, nodes = {{ fraction = 0.2, select = 'producer_neighbors' }} }}]"
     );
-    assert_on_time(Rule::MissedDeadline, 3..=26, &scenario);
+    for seed in 3..=26 {
+        let plan = Plan::parse(&format!("seed = {seed}\n{scenario}")).unwrap();
+        let report = check_history(&run_scenario(&plan).unwrap()).unwrap();
+        let violations = &report.violations;
+        assert!(violations.iter().all(|it| it.rule == Rule::MissedDeadline), "{violations:?}");
+        let last_node_ms = report.blocks[0].last_node_ms.expect("the block is delivered");
+        assert!(last_node_ms < 1750.0, "the known delay has grown to {last_node_ms} ms");
+        assert!(violations.is_empty(), "a block is late with seed {seed}: {violations:?}");
+    }
 }
 
 /// The gateway's upstream peers are the producer and node 1, which is cut off. The producer repeats the
@@ -197,16 +205,18 @@ fn restarted_mesh_node_with_only_distant_peers_meets_the_deadline() {
 #[should_panic(expected = "inverted offers make the block late")]
 fn block_meets_the_deadline_if_most_recipients_invert_their_offers() {
     let (eu, ap) = (format_group("eu", 60, 1000), format_group("ap", 60, 1000));
-    let plan = Plan::parse(&format!(
-        "seed = 1
-        chain = {{ block_count = 1, witness_kib = [61440], producer_indexes = [0] }}
-        groups = [{{ {eu} }}, {{ {ap} }}]
-        links = [{{ between = ['eu', 'ap'], rtt_ms = 227 }}]
-        adversaries = [{{ kind = 'invert_offers', at_ms = -2000, nodes = {{ fraction = 0.75, region = 'eu' }} }}]"
-    ));
-    let report = check_history(&run_scenario(&plan.unwrap()).unwrap()).unwrap();
-    assert_eq!(report.violations, []);
-    let last_node_ms = report.blocks[0].last_node_ms.expect("the block is delivered");
-    assert!(last_node_ms < 2500.0, "the known delay has grown to {last_node_ms} ms");
-    assert!(last_node_ms <= 1500.0, "inverted offers make the block late: {last_node_ms} ms");
+    for seed in 1..=16 {
+        let plan = Plan::parse(&format!(
+            "seed = {seed}
+            chain = {{ block_count = 1, witness_kib = [61440], producer_indexes = [0] }}
+            groups = [{{ {eu} }}, {{ {ap} }}]
+            links = [{{ between = ['eu', 'ap'], rtt_ms = 227 }}]
+            adversaries = [{{ kind = 'invert_offers', at_ms = -2000, nodes = {{ fraction = 0.75, region = 'eu' }} }}]"
+        ));
+        let report = check_history(&run_scenario(&plan.unwrap()).unwrap()).unwrap();
+        assert_eq!(report.violations, []);
+        let last_node_ms = report.blocks[0].last_node_ms.expect("the block is delivered");
+        assert!(last_node_ms < 1850.0, "the known delay has grown to {last_node_ms} ms");
+        assert!(last_node_ms <= 1500.0, "inverted offers make the block late: {last_node_ms} ms");
+    }
 }
