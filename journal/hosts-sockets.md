@@ -62,3 +62,7 @@ It receives on 17 to 36 connections, and still uploads up to half a copy: once 1
 | The kernel's workers for the network device | 947 | 803 |
 
 Control frames cost more in the tunnel than in the relay. Apart from the passes over the bytes, no function of the event loop has 2%.
+
+## The first changes
+
+**The question.** The choice of congestion control, the offers and the starved state have changed. Do real hosts confirm the simulator, before a run with eight times as many?
