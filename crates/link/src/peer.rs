@@ -459,7 +459,7 @@ impl Link {
     pub fn get_slow_start_us(&self, direction: usize, chunk_count: u32) -> f64 {
         let window_bytes = self.get_window_bytes_max(direction);
         let window_count = (u64::from(chunk_count) * CHUNK_LEN as u64).div_ceil(window_bytes);
-        let round_count = (window_count + 1).next_power_of_two().ilog2() - 1;
+        let round_count = window_count.max(1).ilog2();
         f64::from(round_count) * self.get_rtt_us() as f64
     }
 
