@@ -16,6 +16,9 @@ One loaded machine. The relay and a Python client that hashes what it reads shar
 
 The rest is after the signature: the reads resume while the witness is stored.
 
-**Cost.** With a publish every 0.7 s, 16 reads together got 1,520 to 1,650 MiB/s instead of 1,650 to 1,790. A validator that uploads over a network slows each old read to 6.5 MB/s for that time.
+**Cost.** With a publish every 0.7 s, 16 reads together got 1,520 to 1,650 MiB/s instead of 1,650 to 1,790.
 
-**Test.** `older_read_waits_until_an_upload_pauses_but_does_not_starve` in `crates/relay/src/api/read_priority.rs`.
+**Test.** `older_read_waits_for_a_fast_upload_but_does_not_starve` in `crates/relay/src/api/read_priority.rs`.
+
+**A regression of the first form,** found by a language model that tested it: each piece reserved 4 ms whatever its length, so an upload at 12 MiB/s made an old read take 4.9 s instead of 0.03.
+The reservation is now 4 ms for each MiB. That read takes 0.03 s again, and 0.32 s beside 100 MiB/s. The publish took 158 to 227 beside three reads, and 336 to 426 beside 16.

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use axum::Json;
 use axum::body::{Body, HttpBody};
 use axum::extract::State;
+use bytes::Bytes;
 use http_body_util::BodyExt;
 use witness_body_store::BodySource;
 use witness_client::types::CommitmentBody;
@@ -117,8 +118,9 @@ async fn receive_upload(
     find_signer(api, block, query)?;
     api.relay.engine.update_node(|node, now| node.begin_upload(now));
     let inspecting_api = api.clone();
-    let body =
-        Body::new(body.inspect_frame(move |_| inspecting_api.read_priority.reserve_thread()));
+    let body = Body::new(body.inspect_frame(move |frame| {
+        inspecting_api.read_priority.reserve_thread(frame.data_ref().map_or(0, Bytes::len))
+    }));
     receive_witness(body, len_max, &api.upload_budget.publishes).await
 }
 

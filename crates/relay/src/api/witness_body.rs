@@ -135,7 +135,7 @@ impl WitnessReader {
         let started_at = Instant::now();
         while self.batch.is_empty() && self.next_index < self.commitment.get_chunk_count() {
             self.slot.mark_busy();
-            self.api.apply_read_priority(self.access, self.block, self.next_index).await;
+            self.api.apply_read_priority(self.access, self.block, self.next_index, count_max).await;
             self.batch = self.fetch_batch(count_max, started_at).await?.into();
             self.slot.mark_idle(IdleCause::Client);
         }
