@@ -35,7 +35,28 @@ All rows but the first also let a busy node dial the holders of an old witness f
 
 ## Real processes
 
-One machine with 32 AMD EPYC cores: 700 relays, the smallest size at which 0.5.0 is late, are on time.
+One machine with 32 AMD EPYC virtual cores that ran nothing else, builds without LTO. The network is that of [Mass restarts](mass-restarts.md), with 14 blocks; the restarted fifth returns just before block 8, counted from 0.
+0.5.0 and `2242c283` ran alternately, three times each. The new side includes all other changes between them. The rows for 700 and 880 are from one such machine, and the others from a second.
+
+| Relays | Build | Late blocks | Worst block, ms | On time again from block | Downloaded copies | CPU ms per block |
+|--:|---|---|---|---|---|---|
+| 700 | 0.5.0 | 0; 0; 0 | 1,367; 1,434; 1,118 | | 1.65; 1.45; 1.23 | 61; 56; 51 |
+| 700 | New | 0; 0; 0 | 1,110; 1,114; 1,164 | | 1.09; 1.09; 1.09 | 49; 48; 50 |
+| 780 | 0.5.0 | 6; 2; 1 | 2,284; 1,782; 1,705 | never; 11; 10 | 1.52; 1.39; 1.41 | 75; 57; 57 |
+| 780 | New | 1; 0; 0 | 1,521; 1,310; 1,304 | 9 | 1.09; 1.09; 1.09 | 49; 48; 49 |
+| 880 | 0.5.0 | 6; 4; 4 | 2,493; 2,546; 2,194 | never | 1.62; 1.62; 1.43 | 62; 59; 57 |
+| 880 | New | 1; 1; 2 | 1,688; 1,520; 1,582 | 9; 9; 11 | 1.09; 1.09; 1.09 | 47; 46; 48 |
+| 980 | 0.5.0 | 8; 6; 6 | inf; 16,679; 19,782 | never | 1.89; 1.98; 1.65 | 89; 82; 70 |
+| 980 | New | 5; 3; 6 | 2,197; 2,425; 3,498 | 12; 11; 13 | 1.09; 1.09; 1.09 | 48; 48; 50 |
+
+In the first run of 0.5.0 on the second machine, the host took 20 core-seconds; in the others, under 2.
+
+**The target** was no late block at the smallest size at which 0.5.0 is late, and with a quarter more, delivery of every block and recovery within five. The second part holds.
+The first is missed at 780 by one read in three runs, by 21 ms. On a slower machine, 0.5.0 was on time with 600 relays and late with 700; the first rule alone was on time with 700 in a later single run.
+
+What stays late is mostly block 8, which coincides with the restarted nodes' handshakes and reads, and late nodes wait for a core. The CPU time after the restart was not profiled again.
+The last node of later blocks is often an earlier producer. It alone holds the missed witnesses, since the disks have no room, and every restarted node now dials it.
+With 1,000 relays and the first rule alone, that node took up to 11.6 s while two thirds were on time (one run).
 
 ## Cost
 
