@@ -1,5 +1,6 @@
 """A relay that runs as a service's user, with files that root has left."""
 
+import json
 import os
 import shutil
 import struct
@@ -76,6 +77,38 @@ def test_service_signs_after_an_import_by_root(network: Network, relay: Relay, c
     relay.run_cli("key", "import", "--min-height", 0, umask=0o077)
     network.start()
     assert relay.send_request("PUT", f"/v1/witnesses/{format_block(1)}", b"first").status == 200
+
+
+@pytest.mark.parametrize("case", ["key_owner", "directory_owner", "unknown_owner"])
+def test_import_of_a_file_by_root_keeps_the_boot_marker_of_the_service(
+    network: Network, relay: Relay, case: str
+) -> None:
+    """Unless the key or the directory names the service's user, the marker applies at the start."""
+    directory, export_path = relay.directory / "signed/records", relay.directory / "record.json"
+    relay.run_cli("key", "import", "--min-height", 0)
+    relay.run_cli("key", "export", export_path)
+    export_text, path = export_path.read_text(), f"/v1/witnesses/{format_block(1)}"
+    relay.run_cli("key", "import", export_path, "--min-height", 0)
+    network.start()
+    assert relay.send_request("PUT", path, b"first").status == 200
+    relay.kill()
+    for record_path in directory.iterdir():
+        record_path.unlink()
+    shutil.rmtree(relay.directory / "data")
+    export_path.write_text(export_text)
+    if case != "key_owner":
+        os.chown(relay.directory / "producer.key", 0, USER_ID)
+        (relay.directory / "producer.key").chmod(0o640)
+    if case != "directory_owner":
+        os.chown(directory, 0, USER_ID)
+        directory.chmod(0o1770)
+    relay.run_cli("key", "import", export_path)
+    if case != "unknown_owner":
+        relay.run_cli("key", "export", export_path := relay.directory / "second.json")
+        assert len(json.loads(export_path.read_text())["signed_blocks"]) == 1
+        relay.run_cli("key", "import", export_path, "--min-height", 0)
+    network.start()
+    assert relay.send_request("PUT", path, b"second").status == 409
 
 
 UNKNOWN_USER = pytest.mark.xfail(

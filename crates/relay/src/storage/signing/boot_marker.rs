@@ -90,12 +90,14 @@ impl RecordPaths {
         self.write_boot_marker(contents.max_by_key(|content| content.highest_height).as_ref())
     }
 
-    /// Any user can create links in `MARKER_DIRECTORY`, so this ignores that of another one.
+    /// Any user can create links in `MARKER_DIRECTORY`, so this trusts only the caller, and the
+    /// owners of the key, the record and its directory. Before an import, the record may not exist.
     fn read_boot_marker(&self) -> Option<Content> {
         let path = self.get_boot_marker_path();
         let owner = path.symlink_metadata().ok()?.uid();
+        let owned_paths = [&self.key_file, &self.record, get_parent_directory(&self.record)];
         let is_trusted = owner == rustix::process::geteuid().as_raw()
-            || fs::metadata(&self.record).is_ok_and(|record| record.uid() == owner);
+            || owned_paths.iter().any(|path| fs::metadata(path).is_ok_and(|it| it.uid() == owner));
         let target = fs::read_link(path).ok().filter(|_| is_trusted)?;
         Content::parse_target(target.to_str()?, self.producer)
     }

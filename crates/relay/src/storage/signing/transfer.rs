@@ -125,6 +125,7 @@ fn import_state(
     let is_declared = min_height.is_some()
         || imported.as_ref().is_some_and(|(_, it)| it.declared)
         || (is_active && state.header.is_declared);
+    let has_file = imported.is_some();
     match imported {
         Some((path, mut interchange)) => {
             state.merge_state(interchange.build_state());
@@ -151,7 +152,9 @@ fn import_state(
     }
     record_file.store_state(&state, true).with_context(|| paths.describe_failure())?;
     paths.share_sticky_record();
-    paths.override_boot_marker(&state);
+    if !has_file {
+        paths.override_boot_marker(&state);
+    }
     Ok(state)
 }
 
