@@ -58,6 +58,10 @@ impl From<CommitmentKey> for Header {
 pub struct RecoveryProgress {
     /// The validator has read no block from this height on before the loss. `None` until that is known.
     pub first_new_height: Option<u64>,
+    /// It is above the headers and the finality of the validator's first view since the loss.
+    /// `None` until that is known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_unreached_height: Option<u64>,
     /// The wait for every node has timed out.
     pub is_overdue: bool,
 }

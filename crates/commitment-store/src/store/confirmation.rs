@@ -86,10 +86,13 @@ impl CommitmentStore {
     }
 
     /// Returns a height that the chain had reached at the start, or at the loss that this node recovers
-    /// from: that of the highest header then, or the first scheduled one. It is `None` without a schedule.
+    /// from: that of the highest header or finality in the validator's first view, or the first scheduled
+    /// one. It is `None` before that view.
     pub fn get_start_height(&self) -> Option<u64> {
         let first_height = self.chain.get_schedule().get_turns().first()?.first_height;
-        self.catch_up.recovery.start_height.max(Some(first_height))
+        let recovery = &self.catch_up.recovery;
+        let view_height = recovery.first_unreached_height?.checked_sub(1);
+        recovery.start_height.max(view_height).max(Some(first_height))
     }
 
     /// Makes a banned `identity` count like a peer that has never replied.

@@ -51,6 +51,7 @@ impl CommitmentStore {
         } else {
             headers.retain(|header| self.add_header(now, *header));
         }
+        self.catch_up.track_first_view(now, &self.chain);
         Ok(self.get_schedule().list_overriding_turns(&update.turns))
     }
 

@@ -383,12 +383,23 @@ impl CatchUp {
     pub fn take_recovery_progress(&mut self) -> Option<RecoveryProgress> {
         let (timer, recovery) = (self.tallies.timer, &mut self.recovery);
         let first_new_height = Some(recovery.start_height.map_or(0, |it| it.saturating_add(1)));
-        let progress =
-            RecoveryProgress { first_new_height, is_overdue: timer.is_recovery_overdue() };
+        let progress = RecoveryProgress {
+            first_new_height,
+            first_unreached_height: recovery.get_final_unreached_height(self.last_call_at),
+            is_overdue: timer.is_recovery_overdue(),
+        };
         (recovery.is_active
             && timer.has_had_votes_for(TIMEOUT_US)
             && std::mem::replace(&mut recovery.progress, progress) != progress)
             .then_some(progress)
+    }
+
+    /// Updates [`Recovery::first_unreached_height`]. Call it also for a view that changes nothing.
+    pub fn track_first_view(&mut self, now: Timestamp, chain: &Chain) {
+        if self.has_received_turns {
+            let header_height = chain.list_headers(Heights::ALL).next_back().map(|key| key.height);
+            self.recovery.apply_chain_height(now, header_height.max(chain.get_finalized_height()));
+        }
     }
 
     /// Applies the rules, and returns the heights that they newly confirm.
@@ -401,6 +412,7 @@ impl CatchUp {
             None => header_height,
         };
         self.recovery.start_height = height.min(header_height.max(chain.get_finalized_height()));
+        self.track_first_view(self.last_call_at, chain);
         if self.is_ready && self.has_had_quorum() && !std::mem::take(&mut self.tallies.is_changed) {
             return HeightSet::default();
         }

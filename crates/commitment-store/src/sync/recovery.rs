@@ -1,5 +1,7 @@
 //! Where a node that may have lost its choices must not sign, although it has caught up.
 
+use witness_primitives::{SECOND_US, Timestamp};
+
 use super::tally::{Count, Tally, find_heights};
 use crate::RecoveryProgress;
 use crate::height_set::HeightSet;
@@ -33,6 +35,10 @@ pub(crate) struct Recovery {
     /// The highest header in the first second of the first catch-up since the loss. The
     /// validator had read no block above it.
     pub start_height: Option<u64>,
+    /// See [`RecoveryProgress::first_unreached_height`]. A rollback lowers it.
+    pub first_unreached_height: Option<u64>,
+    /// Until when the validator's calls count as its first view. `None` before the first one.
+    pub first_view_deadline: Option<Timestamp>,
     /// The unconfirmed heights of [`Tally::is_recovery_overdue`] at which no peer is awaited.
     pub overdue_heights: HeightSet,
     /// The heights that the node had yet to recover from an empty disk when it started.
@@ -71,6 +77,24 @@ impl Recovery {
             skipped_heights,
             ..Self::default()
         }
+    }
+
+    /// Call it at each change of the chain from the validator's first turns on. `chain_height` is the
+    /// highest header or finality. After one second it no longer raises `first_unreached_height`.
+    pub(super) fn apply_chain_height(&mut self, now: Timestamp, chain_height: Option<u64>) {
+        let height = Some(chain_height.map_or(0, |it| it.saturating_add(1)));
+        let is_first_view = now < *self.first_view_deadline.get_or_insert(now + SECOND_US);
+        let stored_height = self.progress.first_unreached_height;
+        self.first_unreached_height = match stored_height {
+            None if is_first_view => height,
+            _ => self.first_unreached_height.or(stored_height).min(height),
+        };
+    }
+
+    /// Returns `first_unreached_height` once it can no longer rise, or else the stored value.
+    pub(super) fn get_final_unreached_height(&self, now: Timestamp) -> Option<u64> {
+        let is_final = self.first_view_deadline.is_some_and(|deadline| now >= deadline);
+        self.first_unreached_height.filter(|_| is_final).or(self.progress.first_unreached_height)
     }
 
     pub(super) fn apply_tallies(

@@ -176,9 +176,44 @@ async fn restored_network_signs_nothing_after_an_import_that_closes_no_scheduled
     assert_eq!(try_publish(&network[0], &Block::generate(first_height.max(1), 10)).await.0, 503);
 }
 
+#[tokio::test]
+async fn restored_network_signs_after_an_import_only_above_the_finality_of_the_first_view() {
+    join_all([(2, 503), (11, 200)].map(async |(min_height, expected_status)| {
+        let mut network = restore_network_with_view(Some(min_height), Some(10)).await;
+        tokio::time::sleep(Duration::from_secs(20)).await;
+        // Neither a later finality nor a restart changes the bound.
+        for node in &network.nodes[..5] {
+            node.client.put_chain_with_headers(build_view(0, Some(20)), Vec::new()).await.unwrap();
+        }
+        network[0].stop().await;
+        network[0].start().await;
+        network[0]
+            .client
+            .put_chain_with_headers(build_view(0, Some(20)), Vec::new())
+            .await
+            .unwrap();
+        if expected_status == 200 {
+            let is_ready = async || network[0].client.check_readiness().await.is_ok();
+            wait_until("the key can sign", is_ready).await;
+        } else {
+            tokio::time::sleep(Duration::from_secs(5)).await;
+        }
+        let (status, ..) = try_publish(&network[0], &Block::generate(21, 10)).await;
+        assert_eq!(status, expected_status, "min_height is {min_height}");
+    }))
+    .await;
+}
+
 /// Five of six relays restart without their stores. With `min_height`, the operator replaces the
 /// signing record while the relay runs.
 async fn restore_network(min_height: Option<u64>) -> Network {
+    restore_network_with_view(min_height, None).await
+}
+
+async fn restore_network_with_view(
+    min_height: Option<u64>,
+    finalized_height: Option<u64>,
+) -> Network {
     let mut network = Network::create_managed(6, &["eu"]);
     network.start_all().await;
     for node in &mut network.nodes {
@@ -191,7 +226,13 @@ async fn restore_network(min_height: Option<u64>) -> Network {
     }
     for node in running.iter_mut() {
         node.start().await;
-        node.client.put_schedule(&build_schedule()).await.unwrap();
+        match finalized_height {
+            None => node.client.put_schedule(&build_schedule()).await.unwrap(),
+            Some(_) => {
+                let view = build_view(0, finalized_height);
+                node.client.put_chain_with_headers(view, Vec::new()).await.unwrap();
+            }
+        }
     }
     if let Some(min_height) = min_height {
         run_command(&running[0], &format!("key import --min-height {min_height}")).unwrap();
