@@ -14,4 +14,4 @@ A finality ends an early refusal. As in 0.5.0, only a rollback undoes the roster
 
 **Fix.** None. Give the relay the finality, through its API or `trusted_peers`. A fix needs another source, such as the finalities of several roster members, which the wire protocol does not carry between them.
 
-**Test.** Expected failures in `crates/peers/tests/rules/rosters.rs`: `current_producer_does_not_advance_the_estimate_within_its_turn`, `signer_of_a_later_turn_does_not_set_the_first_estimate` and `signer_of_a_past_turn_does_not_delay_the_estimate_after_a_start`.
+**Test.** Expected failures in `crates/peers/tests/rules/rosters.rs`: `restart_discards_a_wrong_estimate`, `estimate_passes_a_missed_turn_at_the_next_change_of_the_signer`, `current_producer_does_not_advance_the_estimate_within_its_turn`, `signer_of_a_later_turn_does_not_set_the_first_estimate` and `signer_of_a_past_turn_does_not_delay_the_estimate_after_a_start`.

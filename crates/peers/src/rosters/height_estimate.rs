@@ -4,6 +4,8 @@
 //! before its height are complete, or after a timeout without progress. A second signer proves nothing,
 //! because one node can have several keys.
 
+use std::collections::VecDeque;
+
 use witness_primitives::{SECOND_US, Timestamp};
 
 /// The result lags the witnesses by one to two such periods, in place of the delay of finality.
@@ -19,11 +21,20 @@ pub struct WitnessHeight {
     pub previous_turn_end: Option<u64>,
 }
 
+/// Unconfirmed witnesses that follow a missed turn. Each run has its own timeout, so delays do not add up.
+#[derive(Clone, Copy, Debug)]
+struct Run {
+    /// That of its lowest witness.
+    previous_turn_end: Option<u64>,
+    height: u64,
+    started_at: Timestamp,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct HeightEstimate {
     confirmed_height: Option<u64>,
-    /// The height that the lowest witnesses beyond a skipped turn have reached, and the start of its timeout.
-    unconfirmed: Option<(u64, Timestamp)>,
+    /// In ascending order above `confirmed_height`, and at most one for each scheduled turn.
+    runs: VecDeque<Run>,
     /// The start of the current period, and `confirmed_height` at that time.
     window: Option<(Timestamp, u64)>,
 }
@@ -43,19 +54,38 @@ impl HeightEstimate {
     }
 
     fn advance_height(&mut self, now: Timestamp, witness: WitnessHeight) {
-        // A node that has just started has no turn whose end it could wait for.
-        let timeout_us = self.confirmed_height.map_or(HEIGHT_WINDOW_US, |_| MISSED_TURN_TIMEOUT_US);
-        if witness.previous_turn_end <= self.confirmed_height {
-            (self.confirmed_height, self.unconfirmed) = (Some(witness.height), None);
+        let WitnessHeight { height, previous_turn_end } = witness;
+        // The witness extends or lowers the first run that reaches its turn, or else starts the last one.
+        let index = self.runs.partition_point(|run| Some(run.height) < previous_turn_end);
+        let mut run = Run { previous_turn_end, height, started_at: now };
+        let is_confirmed = previous_turn_end <= self.confirmed_height;
+        let mut later_runs = self.runs.split_off(index).into_iter();
+        if !is_confirmed && let Some(extended) = later_runs.next() {
+            run.previous_turn_end = previous_turn_end.min(extended.previous_turn_end);
+            run.started_at = extended.started_at;
+        }
+        // The witness closes the gap before a reordered one. It discards all other later runs, so a signer
+        // of a later turn never wins against a running chain.
+        for later_run in later_runs {
+            if later_run.previous_turn_end <= Some(run.height) {
+                run.height = run.height.max(later_run.height);
+            }
+        }
+        if is_confirmed {
+            self.confirmed_height = Some(run.height);
             return;
         }
-        let (height, since) = self.unconfirmed.get_or_insert((witness.height, now));
-        // That holds for each lower witness too, so a signer of a later turn never wins against the chain.
-        if witness.previous_turn_end <= Some(*height) {
-            *height = witness.height;
+        self.runs.push_back(run);
+        while let Some(run) =
+            self.runs.front().filter(|run| now >= run.started_at + self.get_timeout_us())
+        {
+            self.confirmed_height = Some(run.height);
+            self.runs.pop_front();
         }
-        if now >= *since + timeout_us {
-            (self.confirmed_height, self.unconfirmed) = (Some(*height), None);
-        }
+    }
+
+    /// A node that has just started has no turn whose end it could wait for.
+    fn get_timeout_us(&self) -> u64 {
+        self.confirmed_height.map_or(HEIGHT_WINDOW_US, |_| MISSED_TURN_TIMEOUT_US)
     }
 }

@@ -222,6 +222,64 @@ fn estimate_passes_a_missed_turn_after_the_timeout() {
     }
 }
 
+/// An expected failure: the inputs equal those of `two_keys_with_adjacent_turns_*`.
+#[test]
+#[should_panic(expected = "the node is still admitted after 40 s")]
+fn estimate_passes_a_missed_turn_at_the_next_change_of_the_signer() {
+    let mut host = start_with_removal(1_005);
+    publish_witnesses(&mut host, 1..10, None);
+    publish_witnesses(&mut host, 1_995..2_015, Some(3));
+    let is_admitted = host.is_admitted(4);
+    publish_witnesses(&mut host, 2_015..2_160, Some(3));
+    assert!(!host.is_admitted(4), "the delay exceeds 330 s");
+    assert!(!is_admitted, "the node is still admitted after 40 s");
+}
+
+#[test]
+fn two_keys_with_adjacent_turns_do_not_advance_the_estimate_while_the_chain_halts() {
+    let mut host = start_with_removal(1_005);
+    publish_witnesses(&mut host, 1..10, None);
+    publish_witnesses(&mut host, 1_995..2_140, Some(3));
+    assert_eq!((host.is_admitted(4), host.get_active_version()), (true, 1));
+}
+
+#[test]
+fn estimate_passes_any_number_of_missed_turns_after_one_timeout() {
+    for hostile_height in [None, Some(3), Some(9_000_000)] {
+        let mut host = start_with_removal(40_000);
+        publish_witnesses(&mut host, 1..10, None);
+        // Each turn takes 4 s, and its end is missed. Turn 40 starts 300 s + 28 s before the last one ends.
+        for turn_index in 1..122 {
+            let first_height = turn_index * 1000;
+            publish_witnesses(&mut host, first_height..first_height + 2, hostile_height);
+            assert!(turn_index >= 114 || host.is_admitted(4), "turn_index is {turn_index}");
+        }
+        assert!(!host.is_admitted(4), "hostile_height is {hostile_height:?}");
+    }
+}
+
+#[test]
+fn two_keys_do_not_advance_the_estimate_beside_a_chain_with_missed_turns() {
+    let mut host = start_with_removal(500_000);
+    publish_witnesses(&mut host, 1..10, None);
+    for turn_index in 1..400 {
+        host.run_for(2 * SECOND_US);
+        let heights = [600_999, 601_000, 700_000, turn_index * 1000];
+        heights.into_iter().for_each(|height| record_witness(&mut host, height));
+    }
+    assert_eq!((host.is_admitted(4), host.get_active_version()), (true, 1));
+}
+
+#[test]
+fn reordered_witnesses_of_short_turns_do_not_delay_the_estimate() {
+    let mut host = start_with_removal(5_000);
+    publish_witnesses(&mut host, 990..1_000, None);
+    for turn_index in [2, 1].into_iter().chain(3..20) {
+        publish_witnesses(&mut host, turn_index * 1000 + 999..turn_index * 1000 + 1000, None);
+    }
+    assert!(!host.is_admitted(4));
+}
+
 #[test]
 fn estimate_follows_short_turns_after_a_start() {
     let mut host = start_with_removal(20_000);
@@ -231,15 +289,34 @@ fn estimate_follows_short_turns_after_a_start() {
     assert!(!host.is_admitted(4));
 }
 
-#[test]
-fn finality_discards_a_wrong_estimate_durably() {
+/// Starts a node whose wrong estimate refuses node 4.
+fn start_with_wrong_estimate(should_restart: bool) -> Host {
     let mut host = start_with_removal(500);
     publish_witnesses(&mut host, 600..620, None);
     assert!(!host.is_admitted(4));
-    host.peers.set_finalized_height(Some(3));
-    assert!(host.is_admitted(4));
-    host.restart();
-    assert!(host.is_admitted(4));
+    host.take_outputs();
+    if should_restart {
+        host.restart();
+    }
+    host
+}
+
+#[test]
+fn finality_discards_a_wrong_estimate_durably() {
+    for should_restart in [false, true] {
+        let mut host = start_with_wrong_estimate(should_restart);
+        host.peers.set_finalized_height(Some(3));
+        assert!(host.is_admitted(4), "should_restart is {should_restart}");
+        host.restart();
+        assert!(host.is_admitted(4), "should_restart is {should_restart}");
+    }
+}
+
+/// An expected failure: the stored state equals that of a correct estimate, which a restart must keep.
+#[test]
+#[should_panic(expected = "the node is refused early")]
+fn restart_discards_a_wrong_estimate() {
+    assert!(start_with_wrong_estimate(true).is_admitted(4), "the node is refused early");
 }
 
 /// An expected failure: nothing contradicts the current producer at a node without headers.
