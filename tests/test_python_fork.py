@@ -180,8 +180,9 @@ def test_child_of_an_exited_parent_resends_the_inherited_state(
     call_session(pair.parent, "put_roster", roster)
     call_session(pair.parent, "post_verdict", "invalid")
     pair.fork_child()
-    call_session(pair.child, "synchronize")
     pair.process.kill()
+    pair.process.join()
+    call_session(pair.child, "synchronize")
     relay.kill()
     start_empty(relay)
     relay.wait_until_ready()
@@ -190,10 +191,32 @@ def test_child_of_an_exited_parent_resends_the_inherited_state(
     assert relay.call("GET", f"/v1/witnesses/{format_block(1)}?timeout_ms=30000").body == witness
 
 
-def test_orphaned_worker_resends_nothing(network: Network, start_session: Start) -> None:
+def test_child_takes_over_during_a_call_that_waits_for_its_parent(
+    network: Network, start_session: Start
+) -> None:
     producer, relay = start_network(network, 2)
     pair = start_session(relay, [header := build_header(1, producer.producer)])
     pair.fork_child()
+    assert pair.process.pid
+    os.kill(pair.process.pid, signal.SIGSTOP)
+    relay.kill()
+    start_empty(relay)
+    pair.child.send(("synchronize", (TIMEOUT_S,)))
+    wait_until(lambda: count_responses(relay, "", 412), "the child has noticed the new process")
+    pair.process.kill()
+    receive_result(pair.child)
+    assert publish_witness(producer, 1) == read_block(pair.child, header)
+
+
+@pytest.mark.parametrize("should_post_header", [False, True])
+def test_orphaned_worker_resends_nothing(
+    network: Network, start_session: Start, should_post_header: bool
+) -> None:
+    producer, relay = start_network(network, 2)
+    pair = start_session(relay, [header := build_header(1, producer.producer)])
+    pair.fork_child()
+    if should_post_header:
+        call_session(pair.child, "post_headers", [header])
     assert publish_witness(producer, 1) == read_block(pair.child, header)
     pair.process.kill()
     pair.process.join()

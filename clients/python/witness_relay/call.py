@@ -22,8 +22,10 @@ STATE_WAIT_S_MIN = 10.0
 
 
 class Call:
-    def __init__(self, delivery: Delivery, timeout_s: float, margin_s: float) -> None:
-        self.delivery, self.state = delivery, delivery.state
+    def __init__(
+        self, delivery: Delivery, timeout_s: float, margin_s: float, is_chain_call: bool = False
+    ) -> None:
+        self.delivery, self.state, self._is_chain_call = delivery, delivery.state, is_chain_call
         # Of the latest delivery. Its epoch is the call's.
         self.target = self.state.target
         self._deadline, self._margin_s = time.monotonic() + max(0, timeout_s), margin_s
@@ -64,7 +66,9 @@ class Call:
                     raise
 
     def send_inputs(self, should_store: bool = False, should_resend_view: bool = False) -> Target:
-        job = partial(self.delivery.send_inputs, should_store, should_resend_view)
+        job = partial(
+            self.delivery.send_inputs, should_store, should_resend_view, self._is_chain_call
+        )
         target = self._run_job(self.delivery.input_worker, job)
         self.state.check_epoch(self.target.epoch)
         self.target = target

@@ -70,11 +70,16 @@ class Delivery:
         if target != self.state.target:
             raise describe_change()
 
-    def send_inputs(self, should_store: bool = False, should_resend_view: bool = False) -> Target:
+    def send_inputs(
+        self,
+        should_store: bool = False,
+        should_resend_view: bool = False,
+        is_chain_call: bool = False,
+    ) -> Target:
         """A read needs the inputs only applied. With `should_store`, a 507 is sent again."""
         state, target = self.state, self.state.target
         send = partial(self._send_entry, self._input_sequences, target)
-        self._require_initialized_relay(target)
+        self._require_initialized_relay(target, is_chain_call)
         for key, roster in list(state.rosters.items()):
             if roster.sent_target is None:
                 state.discard_superseded(state.rosters, key, roster.body["version"])
@@ -101,13 +106,14 @@ class Delivery:
             raise error
         return target
 
-    def _require_initialized_relay(self, target: Target) -> None:
+    def _require_initialized_relay(self, target: Target, is_chain_call: bool) -> None:
         """Keep a forked process from giving a relay the view before that has the owner's roots."""
         self.check_open()
         ownership = self.state.ownership
         if ownership.is_local():
             return
-        if ownership.is_released() and self.state.following_process_key == get_process_key():
+        # Only a process that still follows the chain succeeds the owner. A worker's copy is outdated.
+        if is_chain_call and ownership.is_released():
             self.state.take_ownership()
         elif not ownership.is_initialized(target.instance):
             # The owner may have followed a later relay process than `target`.

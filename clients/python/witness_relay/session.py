@@ -29,8 +29,8 @@ class Session:
     background. A rollback ends the other calls with `stale_epoch`.
 
     Threads may share a session. A signal handler may call it, or raise an exception during a call.
-    A forked process delivers its own updates, and the inherited ones only once its parent has
-    closed the session or exited.
+    A forked process delivers its own updates, and the inherited ones only once it follows the
+    chain after its parent has closed the session or exited.
     """
 
     def __init__(self, client: Client, view: Json, headers: Iterable[Json] = ()) -> None:
@@ -199,8 +199,7 @@ class Session:
         return Call(self._open_delivery(), timeout_s, TIMEOUT_MARGIN_S)
 
     def _start_chain_call(self, timeout_s: float) -> Call:
-        self._state.following_process_key = get_process_key()
-        return self._start_call(timeout_s)
+        return Call(self._open_delivery(), timeout_s, TIMEOUT_MARGIN_S, is_chain_call=True)
 
     def _start_read(self, timeout_s: float) -> Call:
         """A `timeout_s` of 0 or less asks for a witness that the relay has, which takes a transfer."""

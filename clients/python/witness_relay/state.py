@@ -8,7 +8,7 @@ from typing import Any, NamedTuple, TypeVar
 
 from .client import Block, parse_hash
 from .errors import Json, RelayError, create_api_error, describe_change
-from .fork import LatestBodies, Ownership, get_process_key
+from .fork import LatestBodies, Ownership
 from .view import View, check_unsigned, parse_key
 
 Key = TypeVar("Key")
@@ -89,8 +89,6 @@ class State:
         # The latest one that a relay has confirmed.
         self.stored_finality = self.finality
         self.ownership, self.latest_bodies = Ownership(), LatestBodies()
-        # Only a process that follows the chain may succeed the owner. A worker's copy is outdated.
-        self.following_process_key = get_process_key()
         self.open_ranges: weakref.WeakSet[OpenRange] = weakref.WeakSet()
         self.rosters: dict[int, Entry] = {}
         # In the order of the calls: the relay takes the last header as the tip.
