@@ -61,12 +61,12 @@ pub struct BlockReport {
     pub started_at: Timestamp,
     /// Until two thirds of the roster held the witness.
     pub two_thirds: Option<MeasuredTime>,
-    /// The members of `unknown_count` decide whether `two_thirds` is on time, or finite.
+    /// The members of `unknown_count` decide whether `two_thirds` is on time.
     #[serde(default)]
     pub is_two_thirds_unknown: bool,
     /// Until the whole roster held it.
     pub last: Option<MeasuredTime>,
-    /// Like `is_two_thirds_unknown`, for `last`.
+    /// The members of `unknown_count` decide whether `last` is finite.
     #[serde(default)]
     pub is_last_unknown: bool,
     /// The last of the members that claim the witness.

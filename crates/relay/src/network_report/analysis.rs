@@ -144,10 +144,9 @@ fn describe_block(survey: &Survey, block: &RecentBlock, start: Interval) -> Bloc
     let two_thirds_count = (2 * member_count).div_ceil(3);
     let on_time_count =
         times.iter().filter(|it| it.measure_from(start).time_us <= survey.deadline_us).count();
-    let is_unknown = |count_min: usize| {
-        let is_undecided = |count| count < count_min && count_min <= count + unknown_count;
-        is_undecided(on_time_count) || is_undecided(times.len())
-    };
+    let is_undecided = |count, count_min| count < count_min && count_min <= count + unknown_count;
+    // Alerts skip such a block, so it is false for one that is late whatever the unknown members did.
+    let is_two_thirds_unknown = is_undecided(on_time_count, two_thirds_count);
     BlockReport {
         height: block.id.height,
         block_hash: block.id.block_hash,
@@ -155,10 +154,10 @@ fn describe_block(survey: &Survey, block: &RecentBlock, start: Interval) -> Bloc
         witness_len: block.witness_len,
         started_at: start.estimate,
         two_thirds: Interval::select_rank(&times, two_thirds_count.saturating_sub(1))
-            .filter(|_| !is_unknown(two_thirds_count))
+            .filter(|_| !is_two_thirds_unknown)
             .map(|time| time.measure_from(start)),
-        is_two_thirds_unknown: is_unknown(two_thirds_count),
-        is_last_unknown: is_unknown(member_count),
+        is_two_thirds_unknown,
+        is_last_unknown: is_undecided(times.len(), member_count),
         last: slowest.filter(|_| times.len() == member_count).map(|member| member.time),
         slowest,
         on_time_count,

@@ -156,6 +156,8 @@ fn two_thirds_are_those_of_the_whole_roster() {
         (2, 0, 0, (Some(true), false, true)),
         (2, 1, 0, (None, true, true)),
         (1, 3, 0, (Some(false), false, true)),
+        (1, 2, 2, (None, false, false)),
+        (3, 0, 1, (None, true, false)),
         (1, 0, 3, (None, false, false)),
         (1, 0, 1, (Some(true), false, false)),
     ] {
