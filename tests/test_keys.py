@@ -9,6 +9,7 @@ import ssl
 import struct
 import subprocess
 import threading
+import time
 import unicodedata
 from collections.abc import Iterator
 from pathlib import Path
@@ -366,6 +367,19 @@ def test_web3signer_that_has_never_signed_is_probed_with_one_message(
     web3signer.sign = web3signer.sign_correctly
     relay.wait_until_ready()
     assert (len(set(web3signer.probe_messages)), web3signer.signed_messages) == (1, [])
+
+
+def test_web3signer_is_not_asked_for_a_signature_without_a_record(
+    network: Network, relay: Relay, web3signer: Web3Signer
+) -> None:
+    use_key(relay, format_web3signer_key(web3signer.start()))
+    relay.run_cli("key", "import", "--min-height", 0)
+    relay.run_cli("key", "export", relay.directory / "record.json")
+    network.start(is_ready_expected=False)
+    time.sleep(2.5)
+    assert (web3signer.probe_messages, web3signer.signed_messages) == ([], [])
+    relay.run_cli("key", "import", relay.directory / "record.json", "--min-height", 0)
+    wait_until(lambda: web3signer.probe_messages, "the relay has requested a signature")
 
 
 def test_web3signer_with_many_keys_signs(

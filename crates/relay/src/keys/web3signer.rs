@@ -112,7 +112,12 @@ impl Web3Signer {
 
     /// Checks that the server has the key and can sign, and so keeps a connection open, for as long as the runtime runs.
     /// It also repeats a failed signature, which is on record, because no publish may follow it.
-    pub(crate) async fn probe_server(self: Arc<Self>) {
+    /// It requests no signature until `has_record` returns true.
+    pub(crate) async fn probe_server(self: Arc<Self>, has_record: impl Fn() -> bool) {
+        while !has_record() {
+            self.set_error(self.fetch_identifier().await.err().map(|it| self.describe_error(&it)));
+            tokio::time::sleep(PROBE_INTERVAL).await;
+        }
         for probe_index in 0_u64.. {
             let result = self.fetch_identifier().await;
             let is_signature_due =

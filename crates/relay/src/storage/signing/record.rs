@@ -218,9 +218,10 @@ impl SigningRecord {
     }
 
     /// Returns a task that keeps the state of a remote key current.
-    pub(crate) fn probe_key(&self) -> Option<impl Future<Output = ()> + use<>> {
+    pub(crate) fn probe_key(self: &Arc<Self>) -> Option<impl Future<Output = ()> + use<>> {
         let KeySource::Web3Signer(client) = &self.key.source else { return None };
-        Some(client.clone().probe_server())
+        let record = self.clone();
+        Some(client.clone().probe_server(move || record.state.lock().is_ok()))
     }
 
     /// Records `commitment` durably, and so permits its signature. Recording the same one again is allowed.
