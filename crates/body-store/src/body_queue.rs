@@ -14,7 +14,8 @@ use witness_os::files::DISK_ADVICE;
 use crate::deletion::Permit;
 use crate::eviction::CacheError;
 use crate::file_check::FileScan;
-use crate::repair_queue::RepairQueue;
+use crate::repair_queue::{RETRY_DELAY_MIN, RepairQueue};
+use crate::retained_repair::{DOWNLOAD_INTERVAL, RETRY_DELAY_MAX};
 use crate::scrub::Scrub;
 use crate::{
     BodyCache, BodyHost, BodySource, DeletionReason, READ_RETRY_DELAY, Role, is_transient_error,
@@ -53,6 +54,7 @@ struct Jobs {
     queued_bytes_max: u64,
     removals: Vec<Permit>,
     repairs: RepairQueue,
+    retained_repairs: RepairQueue,
     /// The core bounds the chunks that it is loading.
     reads: VecDeque<(CommitmentId, u32)>,
     is_check_requested: bool,
@@ -200,7 +202,29 @@ impl BodyQueue {
     }
 
     pub(crate) fn pause_repairs(&self) {
-        self.jobs.lock().repairs.pause_attempts();
+        self.jobs.lock().repairs.pause_attempts(RETRY_DELAY_MIN);
+    }
+
+    /// Only the writer calls it. A body that is already queued keeps its delay.
+    pub(crate) fn queue_retained_repairs(&self, ids: impl IntoIterator<Item = CommitmentId>) {
+        let repairs = &mut self.jobs.lock().retained_repairs;
+        for id in ids {
+            if !repairs.has_attempt(id) {
+                repairs.schedule_attempt(id, Duration::ZERO);
+            }
+        }
+    }
+
+    /// Returns a warning while retained bodies have no file.
+    pub fn get_retention_warning(&self) -> Option<String> {
+        let jobs = self.jobs.lock();
+        let mut ids = jobs.retained_repairs.list_ids();
+        let (body_count, lowest_id) = (ids.len(), ids.next()?);
+        Some(format!(
+            "witnesses within storage.retention_blocks have no file ({body_count}, from height {}): the \
+             relay fetches them while the disk keeps up; if no peer has them, import them",
+            lowest_id.height
+        ))
     }
 
     /// Deletes a body that the core no longer counts as stored, or else reports that it still is.
@@ -292,7 +316,10 @@ impl BodyQueue {
             self.cache.store_body(commitment, chunks, trailer.as_ref(), is_own, source, report_loss)
         });
         match &result {
-            Ok(()) => *self.last_error.lock() = None,
+            Ok(()) => {
+                *self.last_error.lock() = None;
+                self.jobs.lock().retained_repairs.cancel_attempt(id);
+            }
             Err(error) => _ = self.record_write_error(commitment, error),
         }
         // A failed write leaves an earlier copy in place.
@@ -337,6 +364,7 @@ impl BodyQueue {
         let mut check_at = Instant::now() + FILE_CHECK_INTERVAL;
         let (mut scan, mut scrub) = (FileScan::default(), Scrub::default());
         let mut maintenance_at: Option<Instant> = None;
+        let mut has_listed_missing_bodies = false;
         loop {
             let (mut jobs, now) = (self.jobs.lock(), Instant::now());
             let write_at = jobs.writes.front().map(|write| write.due_at);
@@ -344,6 +372,9 @@ impl BodyQueue {
                 && (check_at <= now || jobs.repairs.get_due_time().is_some_and(|at| at <= now));
             let is_write_due =
                 write_at.is_some_and(|at| at <= now) || is_backlog(jobs.writes.iter().skip(1));
+            // Behind a backlog, a download would only cause another dropped write.
+            let download_at =
+                (jobs.retained_repairs.get_due_time()).filter(|_| !is_backlog(jobs.writes.iter()));
             if let Some(permit) = jobs.removals.pop() {
                 drop(jobs);
                 permit.delete_file(&self.cache.directory);
@@ -382,7 +413,19 @@ impl BodyQueue {
                     _ = self.restore_directory();
                 }
                 self.update_reserve();
+                has_listed_missing_bodies =
+                    has_listed_missing_bodies || self.queue_missing_retained_bodies();
                 check_at = Instant::now() + FILE_CHECK_INTERVAL;
+            } else if download_at.is_some()
+                && let Some((id, delay)) = jobs.retained_repairs.pop_due(now)
+            {
+                drop(jobs);
+                if let Some(pause) = self.repair_retained_body(id) {
+                    let repairs = &mut self.jobs.lock().retained_repairs;
+                    repairs.pause_attempts(pause);
+                    let delay = (2 * delay).clamp(DOWNLOAD_INTERVAL, RETRY_DELAY_MAX);
+                    repairs.schedule_attempt(id, delay);
+                }
             } else if scan.due_at <= now {
                 drop(jobs);
                 self.advance_scan(&mut scan);
@@ -391,7 +434,7 @@ impl BodyQueue {
                 self.advance_scrub(&mut scrub);
             } else {
                 let due_times = write_at.into_iter().chain(jobs.repairs.get_due_time());
-                let due_times = due_times.chain([scan.due_at, scrub.due_at]);
+                let due_times = due_times.chain(download_at).chain([scan.due_at, scrub.due_at]);
                 self.writer_has_work.wait_until(&mut jobs, due_times.fold(check_at, Instant::min));
             }
         }

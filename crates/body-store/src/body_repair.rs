@@ -129,8 +129,8 @@ impl BodyQueue {
         true
     }
 
-    /// Tries the file, the memory cache, and for an own body the peers. Returns true if no further
-    /// attempt is needed.
+    /// Tries the file, the memory cache, and for an own or a retained body the peers. Returns true if no
+    /// further attempt is needed.
     pub(crate) fn repair_body(&self, id: CommitmentId) -> bool {
         self.update_finality();
         self.resolve_duplicates(id);
@@ -158,6 +158,8 @@ impl BodyQueue {
             if has_space {
                 self.host.demand_witness(&commitment);
             }
+        } else if self.cache.has_retention && !self.cache.is_archive() {
+            self.queue_retained_repairs([id]);
         }
         !is_own && is_resolved
     }

@@ -20,7 +20,13 @@ pub trait BodyHost: Send + Sync {
     /// Returns the chunks of `id` if the whole body is in memory.
     fn list_chunks_to_store(&self, id: &CommitmentId) -> Option<Vec<VerifiedChunk>>;
 
-    /// Starts a download from peers, for the repair of an own body.
+    /// Returns true if this node's share includes `height`, and `retention_blocks` has not passed it.
+    fn is_retained(&self, height: u64) -> bool;
+
+    /// Lists the accepted commitments at retained heights that have no file, from the oldest file on.
+    fn list_missing_retained_ids(&self) -> Vec<CommitmentId>;
+
+    /// Starts a download from peers, for the repair of an own or a retained body.
     fn demand_witness(&self, commitment: &Commitment);
 
     fn report_stored_body(&self, id: CommitmentId);

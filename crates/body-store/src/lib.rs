@@ -47,6 +47,7 @@ mod listing;
 mod own_space;
 mod repair_queue;
 mod reserve;
+mod retained_repair;
 mod rollback;
 mod scrub;
 

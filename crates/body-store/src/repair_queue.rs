@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use witness_commitment::CommitmentId;
 
 /// The delay between a body's attempts doubles within these bounds.
-const RETRY_DELAY_MIN: Duration = Duration::from_secs(1);
+pub(crate) const RETRY_DELAY_MIN: Duration = Duration::from_secs(1);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
@@ -32,8 +32,23 @@ impl RepairQueue {
     }
 
     /// Delays all attempts, which limits the rate of downloads.
-    pub fn pause_attempts(&mut self) {
-        self.paused_until = Some(Instant::now() + RETRY_DELAY_MIN);
+    pub fn pause_attempts(&mut self, duration: Duration) {
+        self.paused_until = Some(Instant::now() + duration);
+    }
+
+    /// Returns the bodies in ascending order of height.
+    pub fn list_ids(&self) -> impl ExactSizeIterator<Item = &CommitmentId> {
+        self.attempts.keys()
+    }
+
+    pub fn has_attempt(&self, id: CommitmentId) -> bool {
+        self.attempts.contains_key(&id)
+    }
+
+    pub fn cancel_attempt(&mut self, id: CommitmentId) {
+        if let Some((due_at, _)) = self.attempts.remove(&id) {
+            self.order.remove(&(due_at, id));
+        }
     }
 
     pub fn get_due_time(&self) -> Option<Instant> {

@@ -65,6 +65,7 @@ struct CoreState {
     finalized_height: Option<u64>,
     role: Role,
     has_live_download: bool,
+    expired_height: u64,
     unreadable_ids: BTreeSet<CommitmentId>,
     announcements: BTreeMap<CommitmentId, VerifiedAnnouncement>,
     memory_cache: BTreeMap<CommitmentId, Vec<VerifiedChunk>>,
@@ -103,6 +104,14 @@ impl BodyHost for Host {
 
     fn list_chunks_to_store(&self, id: &CommitmentId) -> Option<Vec<VerifiedChunk>> {
         self.core.lock().memory_cache.get(id).cloned()
+    }
+
+    fn is_retained(&self, height: u64) -> bool {
+        height > self.core.lock().expired_height
+    }
+
+    fn list_missing_retained_ids(&self) -> Vec<CommitmentId> {
+        Vec::new()
     }
 
     fn demand_witness(&self, commitment: &Commitment) {
@@ -561,6 +570,24 @@ fn slow_disk_holds_at_most_128_mib_beside_the_memory_cache_and_drops_an_own_body
     let held_mib = (6 - dropped_count) * LARGE_WITNESS_MIB;
     assert!(held_mib <= 128, "a slow disk holds {held_mib} MiB");
     store.assert_reports([Report::Stored(1), Report::Stored(2)]);
+}
+
+#[test]
+fn dropped_write_of_a_retained_body_is_demanded_and_reported_until_it_expires() {
+    let root = tempfile::tempdir().unwrap();
+    let limits = CacheLimits { retention_blocks: Some(10), ..CacheLimits::default() };
+    let (store, dropped) =
+        (Store::open_as(root.path(), Role::Cache, limits), Body::build(2, OTHER_KEY));
+    let barrier = block_writer(&store, || store.receive_body(&Body::build(1, OTHER_KEY)));
+    store.core.lock().announcements.insert(dropped.id, dropped.announcement);
+    store.receive_body(&dropped);
+    store.queue.set_queued_bytes_max(0);
+    barrier.wait();
+    store.assert_reports([Report::StorageError, Report::Stored(1), Report::Demanded(2)]);
+    store.assert_reports([Report::Demanded(2)]);
+    wait_until(|| store.queue.get_retention_warning().is_some_and(|it| it.contains("height 2")));
+    store.core.lock().expired_height = 2;
+    wait_until(|| store.queue.get_retention_warning().is_none());
 }
 
 #[test]

@@ -67,6 +67,7 @@ pub(super) fn list_warnings(
     warnings.extend(api.get_stall_warning());
     warnings.extend(api.relay.body_queue.get_error());
     warnings.extend(api.relay.body_queue.get_read_warning());
+    warnings.extend(api.relay.body_queue.get_retention_warning());
     warnings.extend(api.relay.body_queue.get_space_warning().or_else(|| {
         let (height, ..) = api.relay.engine.query_node(|node| find_own_height(node, status))?;
         api.relay.body_queue.lacks_space_for_publish(height).then(|| {

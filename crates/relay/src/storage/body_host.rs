@@ -49,6 +49,17 @@ impl BodyHost for RelayBodyHost {
         self.engine.query_node(|node| node.list_chunks_to_store(id))
     }
 
+    fn is_retained(&self, height: u64) -> bool {
+        self.engine.query_node(|node| node.is_holder(height))
+    }
+
+    fn list_missing_retained_ids(&self) -> Vec<CommitmentId> {
+        // Each height takes the core's lock anew, so that a long history delays no live block.
+        let heights = self.engine.query_node(|node| node.list_heights_from_oldest_body());
+        let list_ids = |height| self.engine.query_node(|node| node.list_unstored_ids(height));
+        heights.into_iter().flat_map(list_ids).collect()
+    }
+
     fn demand_witness(&self, commitment: &Commitment) {
         self.engine.update_node(|node, now| node.demand_witness(now, commitment.into()));
     }

@@ -230,6 +230,26 @@ async fn retention_keeps_a_number_of_final_heights() {
 }
 
 #[tokio::test]
+async fn retention_fetches_a_final_witness_that_a_crash_has_left_unwritten() {
+    let (mut network, blocks) = (Network::create_line(2), generate_blocks(3));
+    network[1].config.storage.retention_blocks = Some(10);
+    network.start_all().await;
+    let mut paths = Vec::new();
+    for block in &blocks {
+        network[0].publish_witness(block).await.unwrap();
+        network[1].assert_delivers(block).await;
+        paths.push(network[1].wait_for_body_file(block).await);
+    }
+    network[1].client.put_finalized(3).await.unwrap();
+    network[1].kill().await;
+    paths[1..].iter().for_each(|path| fs::remove_file(path).unwrap());
+    network[1].start_ready().await;
+    for block in &blocks {
+        network[1].wait_for_body_file(block).await;
+    }
+}
+
+#[tokio::test]
 async fn archive_fetches_what_it_missed_although_that_is_final_and_keeps_it() {
     let (mut network, blocks) = start_without_last_node(20).await;
     let roster_path = network[2].directory.join("roster.toml");

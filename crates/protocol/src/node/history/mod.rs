@@ -5,7 +5,7 @@ mod prefetch;
 
 use std::collections::BTreeSet;
 
-use witness_commitment::VerifiedAnnouncement;
+use witness_commitment::{CommitmentId, VerifiedAnnouncement};
 use witness_primitives::{FrameClass, PeerKey};
 use witness_wire::{ChunkSet, HOLDINGS_PAGE_HEIGHT_COUNT, HoldingsReply, HoldingsRequest};
 
@@ -70,9 +70,22 @@ impl<S: ChunkScheme> Node<S> {
     }
 
     /// Returns true if this node keeps the witnesses of `height` on disk.
-    pub(super) fn is_holder(&self, height: u64) -> bool {
+    pub fn is_holder(&self, height: u64) -> bool {
         self.is_archive()
             || (self.topology.is_holder(height) && Some(height) > self.find_expired_height())
+    }
+
+    /// Lists the heights with a known block and no lower than the oldest stored witness.
+    pub fn list_heights_from_oldest_body(&self) -> BTreeSet<u64> {
+        let oldest_height = self.transfers.list_stored_at(0..=u64::MAX).next().map(|id| id.height);
+        self.store.list_known_heights().filter(|height| Some(*height) >= oldest_height).collect()
+    }
+
+    /// Lists the accepted commitments at `height` whose witnesses this node should have on disk, and has not.
+    pub fn list_unstored_ids(&self, height: u64) -> Vec<CommitmentId> {
+        let blocks = self.store.list_candidate_blocks(height).into_iter();
+        let ids = blocks.filter_map(|block| self.store.find_accepted_id(block));
+        ids.filter(|id| !self.transfers.is_stored(id) && self.is_holder(height)).collect()
     }
 
     pub fn describe_history(&self) -> HistoryReport {
