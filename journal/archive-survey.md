@@ -38,6 +38,8 @@ The first survey counted every ready peer, also one that had missed the same reo
 | Report the heights as lost or not ready | Not built. Those fields also decide who may sign |
 | **Store the heights below the first announcement since the node connected** | Chosen. A header that the validator has posted since the start clears its height if it has a commitment, and marks it if not |
 
+A header without a commitment marks no height at which the node was connected throughout and has the commitment of the latest header ([bug 539](bugs/bug-539-abandoned-header-cancels-votes.md)).
+
 The first version reported only final heights. But an archive usually asks before its peers have the finality, so the open ones below the first announcement are reported too.
 
 **What a 0 still assumes.** A voter that has no header for the height has not been cut off from the block's holders while it kept another connection, and no validator posts only the abandoned block's header after its relay's restart.

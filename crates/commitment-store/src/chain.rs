@@ -29,6 +29,8 @@ struct HeaderEntry {
     is_root_restored: bool,
     /// Its key in `Chain::evictable_blocks`, if it is there.
     sequence: u64,
+    /// The number of its latest post since the start, or 0.
+    post_number: u64,
 }
 
 impl HeaderEntry {
@@ -40,6 +42,7 @@ impl HeaderEntry {
             is_restored,
             is_root_restored: is_restored,
             sequence: 0,
+            post_number: 0,
         }
     }
 }
@@ -54,6 +57,7 @@ pub(crate) struct Chain {
     /// The headers that count toward `header_count_max`, in the order of their latest posts.
     evictable_blocks: BTreeMap<u64, BlockId>,
     last_sequence: u64,
+    post_count: u64,
     header_count_max: usize,
     /// Newest first. Arrival decides, not height, so a reorg of any depth takes effect at once.
     recent_headers: VecDeque<CommitmentKey>,
@@ -75,6 +79,7 @@ impl Chain {
             headers,
             evictable_blocks,
             last_sequence: 0,
+            post_count: 0,
             header_count_max,
             recent_headers,
             fresh_until: None,
@@ -200,7 +205,10 @@ impl Chain {
     /// Returns false for a repeat since the start, which can only add or replace the root.
     pub fn add_header(&mut self, now: Timestamp, header: PostedHeader) -> bool {
         let key = CommitmentKey::from(header.get_header());
+        self.post_count += 1;
+        let post_number = self.post_count;
         if let Some(entry) = self.get_header_entry_mut(&key) {
+            entry.post_number = post_number;
             entry.witness_root = header.witness_root.or(entry.witness_root);
             entry.is_root_restored &= header.witness_root.is_none();
             if !std::mem::take(&mut entry.is_restored) {
@@ -208,7 +216,8 @@ impl Chain {
             }
         } else {
             self.remove_header(key.get_block());
-            self.headers.insert(key.get_block(), HeaderEntry::new(header, false));
+            let entry = HeaderEntry { post_number, ..HeaderEntry::new(header, false) };
+            self.headers.insert(key.get_block(), entry);
         }
         self.recent_headers.push_front(key);
         self.recent_headers.truncate(RECENT_HEADER_COUNT);
@@ -275,6 +284,14 @@ impl Chain {
 
     pub fn is_header_restored(&self, key: &CommitmentKey) -> bool {
         self.get_header_entry(key).is_some_and(|entry| entry.is_restored)
+    }
+
+    /// Returns the header at `height` whose post is the latest since the start.
+    pub fn find_latest_header(&self, height: u64) -> Option<CommitmentKey> {
+        let headers = self.headers.range(Heights::from_height(height).to_blocks());
+        let posted = headers.filter(|(_, entry)| !entry.is_restored);
+        let (block, entry) = posted.max_by_key(|(_, entry)| entry.post_number)?;
+        Some(CommitmentKey::new(*block, entry.producer))
     }
 
     pub fn is_root_restored(&self, key: &CommitmentKey) -> bool {

@@ -2,8 +2,8 @@
 //!
 //! Catch-up ends at finality, and a quorum of it may consist of nodes that have all missed a reorg. So a node
 //! gives an archive's survey no vote for a height unless it has seen that height while it was open: it has the
-//! commitment of each header that its validator has posted there or, without a header, has been connected since
-//! an announcement at or below it.
+//! commitment of each header that its validator has posted there, or has been connected since an announcement at
+//! or below it and has the commitment of the latest header, if there is one.
 
 use std::ops::RangeInclusive;
 
@@ -67,11 +67,21 @@ impl CommitmentStore {
         let (known_keys, unknown_keys): (Vec<_>, Vec<_>) = (self.chain.list_headers(heights))
             .filter(|key| self.chain.is_scheduled(key))
             .partition(|key| self.table.get_entry(key).is_some());
+        // A node that was connected throughout has not missed a block that its validator has since replaced.
+        let mut unknown_heights = Vec::from_iter(unknown_keys.iter().map(|key| key.height));
+        unknown_heights.dedup();
+        unknown_heights.retain(|&height| {
+            let latest_key = self.chain.find_latest_header(height);
+            missed.contains(height)
+                || latest_key.is_none_or(|key| {
+                    self.table.get_entry(&key).is_none() || !self.chain.is_scheduled(&key)
+                })
+        });
         for key in known_keys.iter().filter(|key| !self.chain.is_header_restored(key)) {
             missed.remove(Heights::from_height(key.height));
         }
-        for key in unknown_keys {
-            missed.insert(Heights::from_height(key.height));
+        for height in unknown_heights {
+            missed.insert(Heights::from_height(height));
         }
         // A rollback may have reopened some of `heights`.
         let mut all_missed = self.missed_heights.heights.difference(&heights.into());

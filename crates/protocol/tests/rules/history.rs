@@ -469,6 +469,25 @@ fn restarted_peers_vote_for_a_height_whose_posted_header_has_a_commitment() {
     assert_eq!(get_archive_missing_count(&network), Some(0));
 }
 
+#[test]
+fn connected_peers_vote_for_a_height_unless_its_latest_header_has_no_commitment() {
+    for (is_unsigned_latest, expected_count) in [(false, Some(0)), (true, None)] {
+        let (mut network, block) = start_before_reorg();
+        network.crash_node(PRODUCER);
+        let mut headers = [block.get_header(), block.build_sibling(1).get_header()];
+        headers.rotate_left(is_unsigned_latest.into());
+        for node in [1, 3] {
+            for header in headers {
+                network.call_node(node, |core, now| core.add_header(now, header));
+            }
+            finalize_height(&mut network, node, 1);
+        }
+        finalize_height(&mut network, 2, 1);
+        network.advance_time(10_000);
+        assert_eq!(get_archive_missing_count(&network), expected_count);
+    }
+}
+
 /// An expected failure: P1 forbids a node to replace the side of an equivocation that it has accepted.
 #[test]
 #[should_panic(expected = "the archive lacks the chain's side")]
