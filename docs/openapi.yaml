@@ -102,7 +102,7 @@ paths:
       security: [{ token: [] }]
       parameters: [{ $ref: "#/components/parameters/Epoch" }]
       summary: Supply headers that the validator has authenticated
-      description: Releases their witnesses at once, and returns when the headers are durable or the disk has failed.
+      description: Releases their witnesses at once, and waits up to 100 ms until the headers are durable, except with If-Relay-Instance. A correction always waits.
       requestBody:
         required: true
         content:

@@ -12,6 +12,15 @@ Both came from keeping large or frequent commits away from a live block's commit
 | 507 whenever the commit fails | Not built. Sessions tolerate it, but a validator that repeats a retryable call would never read, and 0.5.0 documents that it can |
 | **The reply waits for a commit of its own, and says if that fails** | Chosen. A concurrent read does not wait. A validator that posts and then reads starts its read one commit later |
 
+That last claim was wrong for sessions, whose reads wait for their posts: a stalled disk delayed them by up to 5 s ([bug 537](bugs/bug-537-read-waits-for-header-commit.md)).
+
+| Option | Result |
+|---|---|
+| No post waits, as in 0.5.0 | Not built. No caller could learn that a header is durable |
+| A parameter that skips the wait | Not built. Sessions of 0.5.0 lack it, and relays of 0.5.0 refuse it |
+| Only a timeout of 100 ms | Not built. Each read of a session would still wait for a commit |
+| **No wait with `If-Relay-Instance`, in a range or embedded, and otherwise 100 ms** | Chosen. Sessions of all releases send that header, and repeat their posts after a restart. With a frozen file system, a read follows its header after 12 ms instead of 2.0 s (one machine) |
+
 ## Views
 
 | Option | Result |

@@ -6,7 +6,7 @@
 
 **Cause.** A header waited up to `DEFERRED_RECORD_DELAY_US` for a write, and the reply did not.
 
-**Fix.** The header applies in memory at once, and the reply waits for its commit: [the decision](../durable-updates.md#headers). On a failing or hung disk the reply has `"durable": false`.
+**Fix.** The header applies in memory at once, and the reply waits for its commit: [the decision](../durable-updates.md#headers). On a failing or slow disk the reply has `"durable": false`. A call that a read follows does not wait ([bug 537](bug-537-read-waits-for-header-commit.md)).
 
 **Cost.** One commit for each post that changes a header.
 

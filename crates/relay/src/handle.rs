@@ -114,6 +114,7 @@ impl Relay {
     }
 
     /// `POST /v1/headers`: releases the witnesses of `headers`, which the validator has authenticated.
+    /// Only a correction is durable on return.
     pub async fn post_headers(&self, epoch: u64, headers: Vec<PostedHeader>) -> Result<(), Error> {
         self.call_api(async move |api| api.post_headers(epoch, &headers).await).await?
     }

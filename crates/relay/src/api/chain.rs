@@ -6,17 +6,21 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
+use axum::http::HeaderMap;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use tokio::sync::OwnedMutexGuard;
 use tokio::time::timeout;
-use witness_client::types::{ChainBody, ChainRequest, FinalizedBody, RosterResult, ScheduleBody};
+use witness_client::types::{
+    ChainBody, ChainRequest, EXPECTED_INSTANCE_HEADER, FinalizedBody, RosterResult, ScheduleBody,
+};
 use witness_protocol::{
     ChainView, PendingUpdate, PostedHeader, Record, Roster, RosterError, ScheduleUpdate, Timestamp,
     VersionedTurn,
 };
 
+use super::call_order::OpenCall;
 use super::disk_stalls::STALL_DURATION_MIN;
 use super::extract::{JsonBody, NoFields, Query, parse_json};
 use super::{Api, ApiError, ApiState, Cause, run_blocking};
@@ -31,6 +35,9 @@ const HEADERS_PER_COMMIT: usize = 2048;
 const HEADERS_PER_FINALIZATION: usize = 1024;
 /// Lets live blocks pass between two batches. A yield would take the engine's lock again at once.
 const HEADER_BATCH_PAUSE: Duration = Duration::from_millis(1);
+/// The longest wait of a post for one commit. Its client may read only afterwards, and a cached witness must
+/// be readable 250 ms after its header.
+const HEADER_COMMIT_TIMEOUT: Duration = Duration::from_millis(100);
 /// A longer body is not parsed on the thread that serves the API.
 const INLINE_JSON_BYTES_MAX: usize = 64 << 10;
 /// Holds the largest schedule, and a header with its root for each commitment of a full store.
@@ -41,6 +48,15 @@ const VIEW_BYTES_MAX: usize = 64 << 20;
 #[serde(default, deny_unknown_fields)]
 pub(super) struct EpochQuery {
     pub(super) epoch: u64,
+}
+
+/// What a call waits for after headers that correct none.
+#[derive(Clone, Copy)]
+pub(super) enum HeaderWait {
+    /// Their commit, for up to [`HEADER_COMMIT_TIMEOUT`].
+    Commit,
+    /// Their commit only begins: a read follows the call.
+    Nothing,
 }
 
 /// The records of the headers of a long view, from which a start completes it. Dropping it removes them.
@@ -78,7 +94,7 @@ impl Api {
             engine.query_node(|node| headers.retain(|it| !node.has_header_record(it)));
             if !headers.is_empty() {
                 if !staged.ids.is_empty() {
-                    self.try_sync_records().await;
+                    self.try_sync_records(STALL_DURATION_MIN).await;
                 }
                 let id = self.pending_headers.allocate_sequences(1);
                 staged.ids.push(id);
@@ -88,10 +104,11 @@ impl Api {
         Some(staged)
     }
 
-    /// Returns true once the queued records are durable, and false while the disk fails or hangs.
-    async fn try_sync_records(&self) -> bool {
+    /// Returns true once the queued records are durable, and false after `duration_max`, or while the disk
+    /// fails or hangs.
+    async fn try_sync_records(&self, duration_max: Duration) -> bool {
         let is_writable = self.relay.records.get_error().is_none() && !self.has_stalled_write();
-        is_writable && matches!(timeout(STALL_DURATION_MIN, self.sync_records()).await, Ok(Ok(())))
+        is_writable && matches!(timeout(duration_max, self.sync_records()).await, Ok(Ok(())))
     }
 
     /// Merges `update` into the relay's view, and records the `rest` of its call in the same commit. Returns
@@ -125,6 +142,7 @@ impl Api {
     async fn update_chain(
         &self,
         view_guard: OwnedMutexGuard<()>,
+        call: OpenCall,
         mut update: ChainView,
         mut headers: Vec<PostedHeader>,
         mut staged: Option<StagedHeaders>,
@@ -139,6 +157,7 @@ impl Api {
             drop(epoch_lock.write().await);
         }
         let epoch_guard = epoch_lock.read().await;
+        headers.iter_mut().for_each(|header| *header = call.resolve_header(*header));
         if engine.query_node(|node| node.get_chain_view().epoch) == update.epoch {
             if staged.is_some() {
                 let index =
@@ -160,9 +179,11 @@ impl Api {
             staged_ids: staged.iter().flat_map(|it| it.ids.clone()).collect(),
         });
         let has_rest = rest.is_some();
-        let not_applied = self.merge_view(&update, headers, may_raise_epoch, rest)?;
+        let not_applied = self.merge_view(&update, headers.clone(), may_raise_epoch, rest)?;
         self.pending_headers.insert_headers(id, &later_headers);
-        drop(view_guard);
+        call.record_headers(&headers);
+        call.record_headers(&later_headers);
+        drop((call, view_guard));
         if has_rest {
             // A stop drops this task, and the next start then needs the records.
             let mut ids = staged.as_mut().map_or(Vec::new(), |it| std::mem::take(&mut it.ids));
@@ -189,11 +210,15 @@ impl Api {
             let sequence = first_sequence + index as u64;
             self.apply_pending_headers(node, now, headers[index].height, sequence)
         };
-        self.run_header_batches(step.epoch, headers.len(), apply_header).await?;
+        self.run_header_batches(step.epoch, headers.len(), STALL_DURATION_MIN, apply_header)
+            .await?;
         while step.finalized_height != finality.finalized_height {
-            // The last step reports the error.
-            _ = self.sync_records().await;
-            let height = self.relay.engine.query_node(|node| find_finality_step(node, &finality));
+            let mut height = None;
+            if !self.pending_headers.is_rollback_waiting() {
+                // The last step reports the error.
+                _ = self.sync_records().await;
+                height = self.relay.engine.query_node(|node| find_finality_step(node, &finality));
+            }
             step = ChainView {
                 finalized_height: height.or(finality.finalized_height),
                 ..finality.clone()
@@ -206,52 +231,79 @@ impl Api {
     /// Applies `view` and `headers` wholly or not at all, also if the caller is cancelled.
     async fn apply_update(
         self: Arc<Self>,
+        call: OpenCall,
         view: ChainView,
         headers: Vec<PostedHeader>,
         may_raise_epoch: bool,
     ) -> Result<ChainBody, ApiError> {
         let staged = self.stage_headers(view.epoch, &headers).await;
         let guard = self.view_lock.clone().lock_owned().await;
-        let update =
-            async move { self.update_chain(guard, view, headers, staged, may_raise_epoch).await };
+        let update = async move {
+            self.update_chain(guard, call, view, headers, staged, may_raise_epoch).await
+        };
         spawn_task(update).await.expect("an update of the chain view panicked")
     }
 
     pub(super) async fn apply_chain_view(
         self: Arc<Self>,
+        call: OpenCall,
         view: ChainView,
         headers: Vec<PostedHeader>,
     ) -> Result<ChainBody, ApiError> {
-        self.apply_update(view, headers, true).await
+        self.apply_update(call, view, headers, true).await
+    }
+
+    /// Applies a schedule or a finality, which has no headers and cannot raise the epoch.
+    async fn apply_partial_view(self: Arc<Self>, view: ChainView) -> Result<ChainBody, ApiError> {
+        let call = self.call_order.open_call();
+        self.apply_update(call, view, Vec::new(), false).await
     }
 
     /// Returns the result of [`Self::store_headers`].
     pub(super) async fn apply_headers(
-        &self,
+        self: &Arc<Self>,
+        call: OpenCall,
         epoch: u64,
         headers: &[PostedHeader],
+        wait: HeaderWait,
     ) -> Result<bool, ApiError> {
         // The headers of a view whose client has gone must not replace these.
         drop(self.view_lock.lock().await);
         self.relay.engine.query_node(|node| node.get_chain_view().check_epoch(epoch))?;
-        self.store_headers(epoch, headers).await
+        self.store_headers(call, epoch, headers, wait).await
     }
 
-    /// Adds `headers` in batches, which releases their witnesses, and returns true once they are durable.
-    /// Returns false while the disk fails or hangs, so that reads continue, unless one is a correction.
+    /// Adds `headers` in batches, which releases their witnesses, and returns true if they are durable
+    /// after `wait`. A correction waits for its commit in any case.
     pub(super) async fn store_headers(
-        &self,
+        self: &Arc<Self>,
+        call: OpenCall,
         epoch: u64,
         headers: &[PostedHeader],
+        wait: HeaderWait,
     ) -> Result<bool, ApiError> {
-        let apply_header = |node: &mut RelayNode, now, index: usize| {
-            self.apply_pending_headers(node, now, headers[index].height, u64::MAX)
-                | self.apply_header(node, now, headers[index])
+        let commit_timeout = match wait {
+            HeaderWait::Commit => HEADER_COMMIT_TIMEOUT,
+            HeaderWait::Nothing => Duration::ZERO,
         };
-        if self.run_header_batches(epoch, headers.len(), apply_header).await? {
+        let apply_header = move |node: &mut RelayNode, now, index: usize| {
+            let header = call.resolve_header(headers[index]);
+            call.record_headers(&[header]);
+            self.apply_pending_headers(node, now, header.height, u64::MAX)
+                | self.apply_header(node, now, header)
+        };
+        if self.run_header_batches(epoch, headers.len(), commit_timeout, apply_header).await? {
             return self.sync_records().await.map(|()| true);
         }
-        Ok(self.try_sync_records().await)
+        let api = self.clone();
+        let commit = async move { api.try_sync_records(HEADER_COMMIT_TIMEOUT).await };
+        match wait {
+            HeaderWait::Commit => Ok(commit.await),
+            HeaderWait::Nothing => {
+                spawn_task(commit);
+                Ok(false)
+            }
+        }
     }
 
     /// Returns true if `header` is a correction.
@@ -281,16 +333,18 @@ impl Api {
         &self,
         epoch: u64,
         header_count: usize,
+        commit_timeout: Duration,
         apply_header: impl Fn(&mut RelayNode, Timestamp, usize) -> bool,
     ) -> Result<bool, ApiError> {
         let mut has_correction = false;
         for (index, start) in (0..header_count).step_by(HEADERS_PER_UPDATE).enumerate() {
-            if index > 0 {
+            // The next live block follows the rollback, which waits for these headers.
+            if index > 0 && !self.pending_headers.is_rollback_waiting() {
                 tokio::time::sleep(HEADER_BATCH_PAUSE).await;
-            }
-            if (index + 1).is_multiple_of(HEADERS_PER_COMMIT / HEADERS_PER_UPDATE) {
-                // A header needs no disk, and `status` reports the error.
-                _ = self.sync_records().await;
+                if (index + 1).is_multiple_of(HEADERS_PER_COMMIT / HEADERS_PER_UPDATE) {
+                    // A header needs no disk, and `status` reports the error.
+                    self.try_sync_records(commit_timeout).await;
+                }
             }
             self.relay.engine.update_node(|node, now| {
                 // A rollback may have intervened.
@@ -340,11 +394,16 @@ pub(super) async fn put_chain(
     State(api): ApiState,
     JsonBody(json): JsonBody<Box<RawValue>, VIEW_BYTES_MAX>,
 ) -> Result<Json<ChainBody>, ApiError> {
+    let call = api.call_order.open_call();
     let ChainRequest { epoch, turns, finalized_height, roster_version, headers } =
         parse_long_json(json, parse_json).await?;
-    api.apply_chain_view(ChainView { epoch, turns, finalized_height, roster_version }, headers)
-        .await
-        .map(Json)
+    api.apply_chain_view(
+        call,
+        ChainView { epoch, turns, finalized_height, roster_version },
+        headers,
+    )
+    .await
+    .map(Json)
 }
 
 fn describe_schedule(ChainBody { view, not_applied }: ChainBody) -> Json<ScheduleBody> {
@@ -361,9 +420,7 @@ pub(super) async fn put_schedule(
     Query(EpochQuery { epoch }): Query<EpochQuery>,
     JsonBody(update): JsonBody<ScheduleUpdate>,
 ) -> Result<Json<ScheduleBody>, ApiError> {
-    api.apply_update(ChainView::from_schedule(epoch, &update), Vec::new(), false)
-        .await
-        .map(describe_schedule)
+    api.apply_partial_view(ChainView::from_schedule(epoch, &update)).await.map(describe_schedule)
 }
 
 pub(super) async fn get_roster(State(api): ApiState) -> Result<Json<Arc<Roster>>, ApiError> {
@@ -402,14 +459,19 @@ pub(super) fn apply_roster(api: &Api, roster: Arc<Roster>) -> Result<RosterResul
 pub(super) async fn post_headers(
     State(api): ApiState,
     Query(EpochQuery { epoch }): Query<EpochQuery>,
+    request_headers: HeaderMap,
     JsonBody(json): JsonBody<Box<RawValue>>,
 ) -> Result<Json<Value>, ApiError> {
+    let call = api.call_order.open_call();
+    // A session's reads wait for its posts, and it repeats them after a restart of the relay.
+    let is_session = request_headers.contains_key(EXPECTED_INSTANCE_HEADER);
+    let wait = if is_session { HeaderWait::Nothing } else { HeaderWait::Commit };
     let headers = parse_long_json(json, |json| match json {
         [b'[', ..] => parse_json::<Vec<PostedHeader>>(json),
         _ => Ok(vec![parse_json(json)?]),
     });
     let headers = headers.await?;
-    let is_durable = api.apply_headers(epoch, &headers).await?;
+    let is_durable = api.apply_headers(call, epoch, &headers, wait).await?;
     Ok(Json(json!({ "header_count": headers.len(), "durable": is_durable })))
 }
 
@@ -418,7 +480,7 @@ pub(super) async fn put_finalized(
     Query(EpochQuery { epoch }): Query<EpochQuery>,
     JsonBody(FinalizedBody { height }): JsonBody<FinalizedBody>,
 ) -> Result<Json<FinalizedBody>, ApiError> {
-    let body = api.apply_update(ChainView::from_finality(epoch, height), Vec::new(), false).await?;
+    let body = api.apply_partial_view(ChainView::from_finality(epoch, height)).await?;
     Ok(Json(FinalizedBody { height: body.view.finalized_height.unwrap_or(height) }))
 }
 

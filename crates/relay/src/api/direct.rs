@@ -14,7 +14,7 @@ use witness_client::types::{
 use witness_commitment::{CHUNK_LEN, Commitment};
 use witness_protocol::{BlockId, ChainView, PostedHeader, Roster, ScheduleUpdate, Verdict};
 
-use super::chain::EpochQuery;
+use super::chain::{EpochQuery, HeaderWait};
 use super::extract::{JsonBody, Path, Query, ReadQuery, WaitQuery};
 use super::publish::PublishQuery;
 use super::server::ConnectionCloser;
@@ -28,7 +28,8 @@ impl ApiHandle {
         view: ChainView,
         headers: Vec<PostedHeader>,
     ) -> Result<ChainBody, Error> {
-        Ok(self.0.apply_chain_view(view, headers).await?)
+        let call = self.0.call_order.open_call();
+        Ok(self.0.apply_chain_view(call, view, headers).await?)
     }
 
     pub(crate) async fn put_schedule(
@@ -45,7 +46,8 @@ impl ApiHandle {
         epoch: u64,
         headers: &[PostedHeader],
     ) -> Result<(), Error> {
-        Ok(self.0.apply_headers(epoch, headers).await.map(drop)?)
+        let call = self.0.call_order.open_call();
+        Ok(self.0.apply_headers(call, epoch, headers, HeaderWait::Nothing).await.map(drop)?)
     }
 
     pub(crate) async fn put_finalized(self, epoch: u64, height: u64) -> Result<(), Error> {

@@ -4,6 +4,7 @@
 
 mod access;
 mod bans;
+mod call_order;
 mod chain;
 mod direct;
 mod disk_stalls;
@@ -97,6 +98,7 @@ struct Api {
     sync_slots: Arc<Semaphore>,
     /// Held until a chain view has applied, and its other headers are in `pending_headers`.
     view_lock: Arc<tokio::sync::Mutex<()>>,
+    call_order: call_order::CallOrder,
     pending_headers: PendingHeaders,
     header_corrections: HeaderCorrections,
     read_priority: ReadPriority,
@@ -160,6 +162,7 @@ pub(crate) fn start_api(config: &Config, relay: Arc<RelayState>) -> anyhow::Resu
         read_ahead_slots: Arc::new(Semaphore::new(stored_body::READ_AHEAD_BATCHES_MAX)),
         sync_slots: Arc::new(Semaphore::new(sync::SYNC_CALLS_MAX)),
         view_lock: Arc::default(),
+        call_order: Default::default(),
         pending_headers: PendingHeaders::default(),
         header_corrections: HeaderCorrections::default(),
         read_priority: ReadPriority::default(),

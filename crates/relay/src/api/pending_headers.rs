@@ -23,6 +23,11 @@ struct State {
 }
 
 impl PendingHeaders {
+    /// `epoch_lock` is fair, so a queued writer excludes further readers.
+    pub(super) fn is_rollback_waiting(&self) -> bool {
+        self.epoch_lock.try_read().is_err()
+    }
+
     /// Returns the index of the last of `headers` whose block is pending, or precedes it in `headers`.
     pub(super) fn find_last_repeat(&self, headers: &[PostedHeader]) -> Option<usize> {
         let state = self.state.lock();

@@ -26,6 +26,7 @@ use witness_client::history::{
 use witness_commitment::Commitment;
 use witness_protocol::{BlockId, PREFETCH_BLOCKS_MAX, PostedHeader, WitnessState};
 
+use super::chain::HeaderWait;
 use super::extract::{JsonBody, Query, WaitQuery, parse_json};
 use super::read::acquire_response_slot;
 use super::server::ConnectionCloser;
@@ -59,6 +60,7 @@ pub(super) async fn post_sync(
     Query(query): Query<SyncQuery>,
     JsonBody(json): JsonBody<Box<RawValue>>,
 ) -> Result<Response, ApiError> {
+    let call = api.call_order.open_call();
     let request: SyncRequest = run_blocking(move || parse_json(json.get().as_bytes())).await?;
     let headers = sort_headers(request)?;
     let permit = api.sync_slots.clone().try_acquire_owned().map_err(|_| {
@@ -66,7 +68,7 @@ pub(super) async fn post_sync(
     })?;
     let epoch = query.epoch.unwrap_or(api.relay.engine.query_node(|it| it.get_chain_view().epoch));
     if query.post_headers.unwrap_or(true) {
-        api.store_headers(epoch, &headers).await?;
+        api.store_headers(call, epoch, &headers, HeaderWait::Nothing).await?;
     }
     let mut reader = RangeReader {
         api,

@@ -283,6 +283,14 @@ async fn no_header_of_a_view_precedes_its_turns() {
     assert_eq!(client.get_chain().await.unwrap().view, view);
 }
 
+/// On a busy disk, a commit can take longer than a post waits.
+async fn post_until_durable(node: &TestNode, block: &Block) {
+    let header = serde_json::to_vec(&block.get_header()).unwrap();
+    let is_durable =
+        async || node.send_request("POST /v1/headers", &header).await.json["durable"] == true;
+    wait_until("the header is durable", is_durable).await;
+}
+
 #[tokio::test]
 async fn confirmed_header_survives_an_immediate_crash() {
     let mut network = Network::start_line(1).await;
@@ -290,7 +298,7 @@ async fn confirmed_header_survives_an_immediate_crash() {
     // On a busy machine, another write can precede the kill.
     for block in (1..=10).map(|height| Block::generate(height, 10)) {
         node.publish_witness(&block).await.unwrap();
-        node.post_header(&block).await;
+        post_until_durable(node, &block).await;
         node.kill().await;
         node.start_ready().await;
         let is_lost = node.get_state(&block).await == Some(WitnessState::AwaitingHeader);
@@ -329,14 +337,12 @@ async fn view_applies_wholly_or_not_at_all_across_a_crash() {
 #[tokio::test]
 async fn post_of_a_header_reports_whether_it_is_durable() {
     let network = Network::start_line(1).await;
-    for (height, is_disk_full) in [(1, false), (2, true), (3, true)] {
-        network[0].set_disk_full(is_disk_full);
+    post_until_durable(&network[0], &Block::generate(1, 10)).await;
+    network[0].set_disk_full(true);
+    for height in [2, 3] {
         let header = serde_json::to_vec(&Block::generate(height, 10).get_header()).unwrap();
         let response = network[0].send_request("POST /v1/headers", &header).await;
-        assert_eq!(
-            (response.status, response.json["durable"].as_bool()),
-            (200, Some(!is_disk_full))
-        );
+        assert_eq!((response.status, response.json["durable"].as_bool()), (200, Some(false)));
     }
 }
 
@@ -396,4 +402,30 @@ async fn rollback_does_not_interrupt_a_long_view() {
         tokio::join!(client.put_chain_with_headers(build_view(0, None), headers), roll_back);
     assert_eq!(result.unwrap().view.epoch, 0);
     assert_eq!(client.get_chain().await.unwrap().view.epoch, 1);
+}
+
+#[tokio::test]
+async fn rollback_waits_for_no_steps_of_a_long_view() {
+    let (network, block) = (Network::start_line(1).await, Block::generate(1, 10));
+    let (client, headers) = (&network[0].client, build_headers(&block, 60_000));
+    let mut view = build_view(0, None);
+    (view.turns[0].last_height, view.turns[0].version) = (60_000, 2);
+    client.put_chain_with_headers(view, headers).await.unwrap();
+    let count_commits = async || {
+        let metrics = client.get_metrics().await.unwrap();
+        let mut lines = metrics.lines();
+        let count = lines.find_map(|it| it.strip_prefix("witness_relay_fsync_seconds_count "));
+        count.unwrap().parse::<u64>().unwrap()
+    };
+    let roll_back = async {
+        let has_finality = async || client.get_status().await.unwrap().finalized_height.is_some();
+        wait_until("the first step has applied", has_finality).await;
+        let previous_count = count_commits().await;
+        client.put_chain(&build_view(1, Some(0))).await.unwrap();
+        count_commits().await - previous_count
+    };
+    let (result, commit_count) = tokio::join!(client.put_finalized(60_000), roll_back);
+    result.unwrap();
+    // The finality has 58 steps.
+    assert!(commit_count < 30, "the rollback has waited for {commit_count} commits");
 }

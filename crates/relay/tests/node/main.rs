@@ -49,6 +49,7 @@ mod signing_imports;
 mod signing_migration;
 mod signing_records;
 mod silent_holders;
+mod stalled_commits;
 mod storage;
 mod store_formats;
 mod support;
