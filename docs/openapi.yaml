@@ -958,9 +958,9 @@ components:
               witness_len: { $ref: "#/components/schemas/OptionalUnsigned", description: Null if this relay has only the header. }
               started_at: { $ref: "#/components/schemas/Unsigned", description: The origin of the block's times. }
               two_thirds: { $ref: "#/components/schemas/MeasuredTime" }
-              is_two_thirds_unknown: { type: boolean, description: "two_thirds is null, and not infinite: the members of unknown_count decide it." }
+              is_two_thirds_unknown: { type: boolean, description: "two_thirds is null, because the members of unknown_count decide whether it is on time." }
               last: { $ref: "#/components/schemas/MeasuredTime" }
-              is_last_unknown: { type: boolean, description: The same for last. }
+              is_last_unknown: { type: boolean, description: "last is null, because those members decide whether it is finite." }
               slowest: { $ref: "#/components/schemas/MeasuredTime" }
               on_time_count: { $ref: "#/components/schemas/Unsigned" }
               late_count: { $ref: "#/components/schemas/Unsigned" }
