@@ -88,6 +88,7 @@ The scatter ran at the roster's median rate. Cells are the last fast node and th
 
 Every faster scatter delays the slow nodes, whose uplinks fill with pushes. So it is faster only if they would miss the deadline anyway.
 Turns in proportion to each uplink removed half or more of that delay. That needs a second rate in the link's policy, and was not built.
+The table used the longest round trip for that forecast, which let one distant node make the majority late. It is now the median ([619](bugs/bug-619-distant-node-accelerates-scatter.md)), so the row with 14 MiB may differ.
 
 ## What else failed
 

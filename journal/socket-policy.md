@@ -15,7 +15,7 @@ The simulator had its own copy of the rules, without the fallback to CUBIC, so i
 | BBR | From 8 ms, or from 1 ms by role | From 8 ms, or for 64 MiB after two real losses |
 | Restart of BBR | Every second, or every 100 ms by role | Every second, and after 100 ms while data waits in the socket |
 | Buffers of 20 MiB | In a mesh | Once a direction carries 2 MiB in a round trip |
-| A stale minimum round trip | CUBIC for 300 s | The same, and a new connection if the longer path loses packets |
+| A stale minimum round trip | CUBIC for 300 s | The same. With random loss, a restart after 100 ms, and a new connection if the loss lasts 1.5 s |
 
 ## BBR or CUBIC on short paths
 
@@ -59,14 +59,16 @@ Ten nodes, of which one's round trips go from 40 to 120 ms, with 0.2% loss; 60 M
 | 3 s, and a new loss | 1,889; 5,121; 3,466; 2,065 |
 | 1.5 s, and a new loss | 2,402; 5,174; 1,705; 1,406 |
 | 0.5 s, and a new loss | 4,247; 2,129; 1,398; 1,335 |
-| **1.5 s, also between blocks** | 2,824; 5,445; 1,682; 1,402 |
+| 1.5 s, also between blocks | 2,824; 5,445; 1,682; 1,402 |
 
 One block always meets cold connections. With four nodes and 20 MiB, the last rule has 872 in the third block, against 1,078. Half a second is best here, but the queue of a slow link can pass for a longer path for that long.
 A loss counts only with 32 KiB or more for each lost packet, because a full queue of a slow link also passes for a longer path.
 Requiring a backlog of four samples as well was meant to spare small witnesses. It spared none in 12 cases, and made the third block 440 ms slower.
 
-A step below 40 ms is not reported, so its connections stay. From 4 to 34 ms with 0.5% loss, blocks of 20 MiB take 2.3 s on average and up to 8.9 s, against 19 s with the roles' rules
-(`lossy_paths_that_lengthen_by_30_ms_are_on_time_again`). A lower threshold was not tried.
+The last rule was chosen first, and was wrong: two lost packets sufficed for five minutes. Now the losses must span 1.5 s ([618](bugs/bug-618-loss-burst-replaces-connections.md)).
+
+A step below 40 ms is not reported, so its connections stay. A lower threshold was not tried. From 4 to 34 ms with 0.5% loss, the worst of five blocks of 20 MiB took 0.4 to 7.1 s with a restart of CUBIC each second,
+and 0.4 to 0.6 s with one at every sample (8 seeds; [617](bugs/bug-617-short-reroute-collapses-cubic.md)).
 
 BBR without restarts was not built: it needs 10 s to measure the path, and starves meanwhile.
 

@@ -8,7 +8,8 @@
 //!   keeps the window (`tcp_reinit_congestion_control`, `bbr_init`).
 //! - **Stale minimum.** A restart takes its minimum round trip from the socket, which keeps that for
 //!   300 s (`tcp_min_rtt_wlen`). While the path is much longer, BBR's window would shrink to a few
-//!   packets, so a restart ends in CUBIC. If that path loses packets, only a new connection helps.
+//!   packets, so a restart ends in CUBIC. If that path loses packets, CUBIC is restarted at every
+//!   sample, and a path of 40 ms more needs a new connection.
 //! - **Buffers.** A direction gets the large buffer once it carries half of the small one in a round trip.
 
 use crate::{KIB, MIB, MILLISECOND_US, SECOND_US, Timestamp};
@@ -32,7 +33,7 @@ const LOST_PACKET_COUNT_MIN: u64 = 2;
 const LOSS_LIFETIME_BYTES: u64 = 64 * MIB;
 /// With fewer acknowledged bytes for each lost packet, the delay is that of an overflowing queue.
 const RANDOM_LOSS_BYTES_MIN: u64 = 32 * KIB;
-/// A queue drains within the deadline, so a longer path must outlast it to replace its connection.
+/// A queue or a burst of loss ends within the deadline. A replacement requires both to last longer.
 const LENGTHENED_US_MIN: u64 = 1500 * MILLISECOND_US;
 
 /// A congestion control algorithm between which [`SocketPolicy`] chooses.
@@ -90,8 +91,10 @@ pub struct SocketPolicy {
     is_lossy: bool,
     /// Since when the core has found the path longer than it was.
     lengthened_at: Option<Timestamp>,
-    /// The latest loss was a random one, and the minimum round trip has been stale since then.
-    has_stale_loss: bool,
+    /// The path is lossy, and its latest loss was a random one.
+    has_random_loss: bool,
+    /// The times of the first and the latest random loss since the minimum round trip became stale.
+    stale_loss_times: Option<(Timestamp, Timestamp)>,
     has_large_buffers: [bool; 2],
 }
 
@@ -111,7 +114,8 @@ impl SocketPolicy {
             loss_base: (0, 0),
             is_lossy: false,
             lengthened_at: None,
-            has_stale_loss: false,
+            has_random_loss: false,
+            stale_loss_times: None,
             has_large_buffers: [false; 2],
         }
     }
@@ -134,9 +138,9 @@ impl SocketPolicy {
         }
     }
 
-    /// Returns true if the connection is confined to CUBIC on a path that loses packets.
+    /// Returns true if the connection is confined to CUBIC on a path that keeps losing packets.
     pub fn needs_replacement(&self) -> bool {
-        self.has_stale_loss
+        self.stale_loss_times.is_some_and(|(first, latest)| latest >= first + LENGTHENED_US_MIN)
             && self.lengthened_at.is_some_and(|it| self.updated_at >= it + LENGTHENED_US_MIN)
     }
 
@@ -165,10 +169,12 @@ impl SocketPolicy {
         if has_new_loss {
             let loss_bytes =
                 (state.carried_bytes[1] - self.loss_base.1) / (lost_count - self.loss_base.0);
-            self.has_stale_loss = loss_bytes >= RANDOM_LOSS_BYTES_MIN;
+            self.has_random_loss = loss_bytes >= RANDOM_LOSS_BYTES_MIN;
+            self.stale_loss_times = Some((self.stale_loss_times.map_or(now, |it| it.0), now));
         }
         if has_new_loss || state.carried_bytes[1] >= self.loss_base.1 + LOSS_LIFETIME_BYTES {
             (self.loss_base, self.is_lossy) = ((lost_count, state.carried_bytes[1]), has_new_loss);
+            self.has_random_loss &= has_new_loss;
         }
         SocketChanges { restart: self.select_restart(now, state), enlarges_buffers }
     }
@@ -180,13 +186,15 @@ impl SocketPolicy {
         let is_longer = state.smoothed_rtt_us > BBR_WINDOW_GAIN * state.min_rtt_us;
         // Delayed acknowledgements of small frames also raise the round trip, but leave nothing unsent.
         let is_stale = is_longer && (self.lengthened_at.is_some() || state.has_unsent_bytes);
-        self.has_stale_loss &= is_stale;
+        self.stale_loss_times = self.stale_loss_times.filter(|_| is_stale && self.has_random_loss);
         let prefers_bbr = self.setting == AlgorithmSetting::Bbr
             || self.is_long_path
             || self.is_lossy
             || self.lengthened_at.is_some();
         let algorithm = if prefers_bbr && !is_stale { Algorithm::Bbr } else { Algorithm::Cubic };
-        let is_due = prefers_bbr && now >= self.restart_at;
+        // Each loss ends CUBIC's slow start, so its window would stay too small to clear the backlog.
+        let is_window_limited = self.algorithm == Algorithm::Cubic && self.has_random_loss;
+        let is_due = prefers_bbr && (now >= self.restart_at || is_window_limited);
         let is_restarted = match (self.algorithm, algorithm) {
             // After its startup phase, BBR follows a higher demand by only a quarter in eight round trips.
             (Algorithm::Bbr, Algorithm::Bbr) => is_due || state.has_unsent_bytes,

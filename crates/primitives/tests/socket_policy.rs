@@ -96,7 +96,7 @@ fn restart_waits_for_the_end_of_loss_recovery() {
 #[test]
 fn asks_for_a_new_connection_only_if_a_longer_path_has_random_loss() {
     for (is_lengthened, rtt_ms, loss_count, expected_ms) in [
-        (true, 120, 5, Some(1500)),
+        (true, 120, 5, Some(1700)),
         (true, 120, 0, None),
         (true, 80, 5, None),
         (false, 120, 5, None),
@@ -133,5 +133,32 @@ fn enlarges_each_buffer_once_when_it_carries_half_of_it_in_a_round_trip() {
             expected,
             "at {time_ms} ms"
         );
+    }
+}
+
+#[test]
+fn restarts_cubic_at_every_sample_only_if_a_longer_path_has_random_loss() {
+    for (lost_packet_count, expected) in [(4, Some(Cubic)), (400, None)] {
+        let idle = add_loss(build_state(20, 2), lost_packet_count, 2);
+        let rows = [
+            (100, add_backlog(idle), Some(Cubic)),
+            (200, add_backlog(idle), expected),
+            (300, add_backlog(idle), expected),
+            (400, idle, expected.and(Some(Bbr))),
+        ];
+        assert_restarts(AlgorithmSetting::Bbr, &rows);
+    }
+}
+
+#[test]
+fn isolated_loss_bursts_on_a_longer_path_do_not_replace_the_connection() {
+    let mut policy = SocketPolicy::new(0, AlgorithmSetting::Automatic, 80_000);
+    policy.handle_path_change(0, true);
+    let mut lost_packet_count = 0;
+    for time_ms in (100..60_000).step_by(100) {
+        lost_packet_count += 5 * u64::from(time_ms % 10_000 >= 9500);
+        let state = add_loss(build_state(220, 80), lost_packet_count, time_ms / 100);
+        policy.update_state(time_ms * 1000, &add_backlog(state));
+        assert!(!policy.needs_replacement(), "at {time_ms} ms");
     }
 }

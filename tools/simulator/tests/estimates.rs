@@ -190,9 +190,8 @@ fn lossy_paths_that_lengthen_are_on_time_from_the_third_block_on() {
     assert!(latencies_ms[3..].iter().all(|it| *it <= 1500.0), "{latencies_ms:?}");
 }
 
-/// An expected failure: the core reports no step below 40 ms, so the connections are not replaced.
+/// The core reports no step below 40 ms, so the connections are not replaced.
 #[test]
-#[should_panic(expected = "the last block is late after a small step")]
 fn lossy_paths_that_lengthen_by_30_ms_are_on_time_again() {
     let report = simulate_scenario(
         "
@@ -204,7 +203,6 @@ fn lossy_paths_that_lengthen_by_30_ms_are_on_time_again() {
         ",
     );
     let latency_ms = report.blocks[4].last_node_ms.unwrap();
-    assert!(latency_ms <= 10_000.0, "{latency_ms} ms");
     assert!(latency_ms <= 1500.0, "the last block is late after a small step: {latency_ms} ms");
 }
 

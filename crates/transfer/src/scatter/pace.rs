@@ -2,7 +2,7 @@
 
 use witness_link::{Links, Timing, convert_rate};
 
-/// Beyond the longest round trip, the last chunk takes this multiple of `queue_us` to every node.
+/// Beyond the median round trip, the last chunk takes this multiple of `queue_us` to the typical node.
 const TAIL_QUEUES: u64 = 4;
 /// A peer can claim any round trip, so at most one part in this many of the deadline counts.
 const RTT_DIVISOR: u64 = 6;
@@ -24,7 +24,9 @@ pub(crate) fn compute_scatter_rate(
         convert_rate(fastest_mbit).min(ACCELERATED_COPY_COUNT * len / timing.deadline_us as f64);
     let is_late = || {
         let chosen = links.list_links().filter(|(_, link)| link.has_vote());
-        let rtt_us = chosen.filter_map(|(_, link)| link.get_measured_rtt_us()).max().unwrap_or(0);
+        let mut rtts_us = Vec::from_iter(chosen.filter_map(|(_, link)| link.get_measured_rtt_us()));
+        rtts_us.sort_unstable();
+        let rtt_us = rtts_us.get(rtts_us.len() / 2).copied().unwrap_or(0);
         let tail_us = rtt_us.min(timing.deadline_us / RTT_DIVISOR) + TAIL_QUEUES * timing.queue_us;
         len / typical_rate + tail_us as f64 > timing.deadline_us as f64
     };

@@ -1,5 +1,9 @@
 //! The rate controller behind policers and on very fast links, in virtual time.
 
+use witness_checker::{Report, check_history};
+use witness_scenario::Plan;
+use witness_simulator::run_scenario;
+
 use crate::check_scenario;
 
 /// The policer needs 1,070 ms for a block. Without a reaction to its loss, each takes 1,400 or more.
@@ -48,4 +52,40 @@ fn fast_nodes_meet_the_deadline_beside_a_majority_with_slow_uplinks() {
             links = [{{ between = ['eu', 'eu'], rtt_ms = 10 }}]"
         ));
     }
+}
+
+/// Seven of the ten receivers need 1.25 s for a witness, and one fast receiver is 220 ms away.
+/// With this seed, the producer has chosen the link to it.
+fn simulate_slow_majority_with_distant_node() -> Report {
+    let scenario = "seed = 2
+        chain = { block_count = 3, witness_kib = [14336], producer_indexes = [0] }
+        groups = [
+            { region = 'eu', node_count = 3, uplink_mbit = 1000, downlink_mbit = 1000 },
+            { region = 'eu', node_count = 7, uplink_mbit = 100, downlink_mbit = 100 },
+            { region = 'asia', node_count = 1, uplink_mbit = 1000, downlink_mbit = 1000 },
+        ]
+        links = [
+            { between = ['eu', 'eu'], rtt_ms = 4 },
+            { between = ['eu', 'asia'], rtt_ms = 220 },
+            { between = ['asia', 'asia'], rtt_ms = 4 },
+        ]";
+    check_history(&run_scenario(&Plan::parse(scenario).unwrap()).unwrap()).unwrap()
+}
+
+#[test]
+fn distant_node_does_not_make_a_slow_majority_late() {
+    for block in simulate_slow_majority_with_distant_node().blocks {
+        // The 90th percentile is the ninth of the ten receivers.
+        assert!(block.read_percentiles_ms[18].unwrap() <= 1500.0, "{block:?}");
+    }
+}
+
+/// An expected failure: the scatter has the rate of the majority, which is just on time.
+#[test]
+#[should_panic(expected = "the distant node is late")]
+fn distant_node_meets_the_deadline_beside_a_slow_majority() {
+    let blocks = simulate_slow_majority_with_distant_node().blocks;
+    let worst_ms = blocks.iter().map(|it| it.last_node_ms.unwrap()).fold(0.0, f64::max);
+    assert!(worst_ms <= 1900.0, "{worst_ms} ms");
+    assert!(worst_ms <= 1500.0, "the distant node is late: {worst_ms} ms");
 }
