@@ -63,6 +63,17 @@ With 1,000 relays and the first rule alone, that node took up to 11.6 s while tw
 A witness that neither its expected holders, the archives nor a neighbor has is found later. With one holder among 250 members, six reads took 8 to 12 s (virtual time); two others found it at a connected peer at once.
 The neighbors' search covers two hops and begins with the reader's fifth request, after 7.6 s. A member that cannot dial the holder waits as long. That search still makes the reader's neighbors download the witness.
 
+## Further hops and further reads
+
+The rule above stopped after two hops ([bug 572](bugs/bug-572-search-stops-after-two-hops.md)), and delayed every witness again ([bug 573](bugs/bug-573-every-read-repeats-search-delay.md)).
+A download for a member now lasts until its neighbors search too. That happens once in two minutes for each witness, because searches for a lost witness otherwise restart each other: without that limit, 40 members sent 79,306 requests between 90 s and 220 s after the last read (virtual time).
+
+| Not built | Why not |
+|---|---|
+| A timer at the receiver | It would also fire for a member that has meanwhile found a holder |
+| Keep the download open while its client renews the request | Two nodes can be each other's clients |
+| A mark on the requests of a search | It would remove the 8 s for each hop, and [bug 575](bugs/bug-575-reader-without-dials-waits.md), but needs a wire extension |
+
 ## What is left
 
 - In a fixed mesh, every node that a search reaches downloads the witness ([bug 49](bugs/bug-049-traffic-beyond-the-cap.md#searches-open)).

@@ -39,8 +39,7 @@ pub(crate) fn request_chunks<S: ChunkScheme>(
     let is_prefetch_paused = is_prefetch_paused(now, &live_ids, table, outbox);
     // Even a tenth of the window can fill the link from near peers, and so take the cores.
     let is_catch_up_paused = (is_prefetch_paused && outbox.links.is_starved())
-        || outbox.upload_ends_at.is_some_and(|ends_at| now < ends_at)
-        || sends_first_copy(now, table.list_transfers(), outbox);
+        || check_producer_pause(now, table.list_transfers(), outbox);
     for id in ids {
         let has_memory = table.bodies.find_body(&id).is_some();
         let Some(transfer) = table.find_transfer_mut(&id) else { continue };
@@ -104,6 +103,23 @@ pub(crate) fn request_chunks<S: ChunkScheme>(
     if scheduler.is_window_full() {
         outbox.links.record_full_window();
     }
+}
+
+/// Returns true if old downloads pause for this node's upload or first copy. The pause covers at most one
+/// deadline in three, because a producer's uplink can be busy all the time.
+fn check_producer_pause<S: ChunkScheme>(
+    now: Timestamp,
+    transfers: &[Transfer],
+    outbox: &mut Outbox<S>,
+) -> bool {
+    let is_producing = outbox.upload_ends_at.is_some_and(|ends_at| now < ends_at)
+        || sends_first_copy(now, transfers, outbox);
+    if !is_producing || transfers.iter().all(|it| it.is_complete() || it.lifecycle.is_live()) {
+        return false;
+    }
+    let deadline_us = outbox.timing.deadline_us;
+    outbox.catch_up_paused_at.take_if(|paused_at| now >= *paused_at + 3 * deadline_us);
+    now < *outbox.catch_up_paused_at.get_or_insert(now) + deadline_us
 }
 
 fn lacks_few_chunks(transfer: &Transfer) -> bool {

@@ -42,6 +42,8 @@ pub(crate) struct Lifecycle {
     pub is_prefetch: bool,
     /// Its holders were known, so it has opened without a query.
     pub skips_query: bool,
+    /// The download searches for a roster member, and stays open until the neighbors have searched too.
+    pub propagates_search: bool,
 }
 
 /// What decides the class of a transfer, besides its own history.
@@ -78,6 +80,7 @@ impl Lifecycle {
             trickle: TrickleDetector::default(),
             is_prefetch: false,
             skips_query: false,
+            propagates_search: false,
         }
     }
 
@@ -209,7 +212,10 @@ impl Lifecycle {
         match is_complete {
             true => !self.is_live() && now > self.used_at + timing.deadline_us,
             false => {
-                self.class != Class::Demanded && now > self.progressed_at + timing.get_idle_us()
+                // The neighbors search at the fifth request, which follows just after one idle period.
+                let extension_us = if self.propagates_search { 4 * timing.deadline_us } else { 0 };
+                self.class != Class::Demanded
+                    && now > self.progressed_at + timing.get_idle_us() + extension_us
             }
         }
     }

@@ -77,12 +77,21 @@ pub(crate) struct Outbox<S: ChunkScheme> {
     pub memory_cache_bytes: u64,
     /// Until this time, this node's producer is expected to be uploading a witness.
     pub upload_ends_at: Option<Timestamp>,
+    /// When this node's producer last began to pause the downloads of old witnesses.
+    pub catch_up_paused_at: Option<Timestamp>,
     outputs: VecDeque<Output<S>>,
 }
 
 impl<S: ChunkScheme> Outbox<S> {
     pub fn new(links: Links, timing: Timing, memory_cache_bytes: u64) -> Self {
-        Self { links, timing, memory_cache_bytes, upload_ends_at: None, outputs: VecDeque::new() }
+        Self {
+            links,
+            timing,
+            memory_cache_bytes,
+            upload_ends_at: None,
+            catch_up_paused_at: None,
+            outputs: VecDeque::new(),
+        }
     }
 
     pub fn push_output(&mut self, output: Output<S>) {

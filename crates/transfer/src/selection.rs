@@ -143,7 +143,7 @@ impl<S: ChunkScheme> Selection<'_, S> {
             && is_whole
             && self.admit_missed(now, id, commitment);
         let is_missed = is_admitted || (offered_count > 0 && self.admission.is_recent(&id));
-        let mut client = peer;
+        let (mut client, mut is_search) = (peer, false);
         let is_needed = if is_held {
             offer.is_query || offer.is_stalled
         } else if is_admitted {
@@ -157,7 +157,7 @@ impl<S: ChunkScheme> Selection<'_, S> {
             let clients = if is_missed {
                 vec![peer]
             } else if self.outbox.links[peer].get_policy().is_member {
-                let is_search = self.receive_fetch_request(now, peer, offer, offered_count);
+                is_search = self.receive_fetch_request(now, peer, offer, offered_count);
                 Vec::from_iter(is_search.then_some(peer))
             } else if is_asked {
                 vec![peer]
@@ -190,6 +190,10 @@ impl<S: ChunkScheme> Selection<'_, S> {
         else {
             return false;
         };
+        if is_search {
+            transfer.lifecycle.propagates_search =
+                admission.fetch_requests.record_search(now, (peer, id), &outbox.timing);
+        }
         for member in requesters {
             admission.fetch_requests.remove_request(member, &id);
             // A neighbor gets an invitation, but a member that has dialed this node for a search does not.
@@ -217,7 +221,9 @@ impl<S: ChunkScheme> Selection<'_, S> {
             }
             return false;
         }
-        let is_search = requests.add_request(now, (peer, id), offered_count, &self.outbox.timing);
+        let is_search = requests.add_request(now, (peer, id), offered_count, &self.outbox.timing)
+            || (offered_count == 0
+                && requests.check_recent_success(now, peer, |it| self.table.bodies.is_held(it)));
         if !is_search && offer.is_query && requests.try_charge_query(now, link.get_identity()) {
             self.send_queries(now, id, true, is_outside_source);
         }

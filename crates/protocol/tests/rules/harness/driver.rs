@@ -310,7 +310,9 @@ impl Network {
     }
 
     fn is_link_cut(&self, first: usize, second: usize) -> bool {
-        self.hosts[first].is_cut_off || self.hosts[second].is_cut_off
+        self.hosts[first].is_cut_off
+            || self.hosts[second].is_cut_off
+            || self.hosts[first].unreachable_nodes.contains(&second)
     }
 
     /// Passes every frame that has arrived to its node, as far as the node reads.

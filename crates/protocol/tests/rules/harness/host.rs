@@ -18,6 +18,8 @@ pub struct Host {
     pub is_faulty: bool,
     /// Nothing reaches the node and nothing that it sends arrives, until this is reset.
     pub is_cut_off: bool,
+    /// The paths to these nodes have failed. Set it at both ends.
+    pub unreachable_nodes: BTreeSet<usize>,
     /// While true, records stay in `unwritten_records`.
     pub is_disk_full: bool,
     pub has_disk_cache: bool,
@@ -76,6 +78,7 @@ impl Host {
             fault_handle: FaultHandle::default(),
             is_faulty: false,
             is_cut_off: false,
+            unreachable_nodes: BTreeSet::new(),
             is_disk_full: false,
             has_disk_cache: true,
             stored: StoredState::default(),
