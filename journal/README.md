@@ -75,7 +75,8 @@ Commit `b14ba7e` replaced the dissemination core of release `d7c1c22`. Cells, du
 | [backpressure](backpressure.md) | What a producer does with a backlog, and why nodes evicted unread witnesses |
 | [hosts-97](hosts-97.md) | Whether the bounded scatter, the rate controller and the rounds hold on real hosts |
 | [hosts-401-bounded](hosts-401-bounded.md) | Whether the bounded scatter holds on 401 hosts, and in a network that has run for a while |
-| [hosts-500](hosts-500.md) | The main job on 500 hosts: where the time goes, and why blocks are still late |
+| [hosts-500](hosts-500.md), [hosts-500-second](hosts-500-second.md) | The main job on 500 hosts: where the time goes, and why blocks are still late |
+| [hosts-sockets](hosts-sockets.md) | Where a starved producer's bytes wait, and what delays a private node |
 | [where-the-time-goes](where-the-time-goes.md) | The time of the main job by phase and by wait, and how the waits are measured |
 | [cpu-terms](cpu-terms.md), [cpu-roofline](cpu-roofline.md), [small-calls](small-calls.md), [host-model](host-model.md) | Where a relay's CPU time goes, and how well the simulator predicts hosts |
 | [steal-time](steal-time.md) | The simulator's busy hosts: their calibration, the baseline on the large targets, and its speed |

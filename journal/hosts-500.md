@@ -17,7 +17,7 @@ The last node of each late block was a virtual machine that lost 62 to 75% of it
 **Method.** Virtual machines with 2 cores and 1 Gbit/s in six regions, an MTU of 60,000, and tunnels that use the same cores. Their processors differ by up to a factor of two.
 `71514a9d` with fat LTO, and `scenarios/targets/hosts-500*.toml`: 60 MiB every 2 s, and a new producer every second block. Each row is one run, in this order, and no run was discarded.
 Times are ms, a median is the upper one, and CPU and steal times are per block at the mean host. Every witness arrived and verified, and no honest peer was penalized.
-[`hosts-500-reads.csv.xz`](hosts-500-reads.csv.xz) has every read of the new code with its timeline, on each host's own clock.
+[`hosts-500-reads.csv.xz`](hosts-500-reads.csv.xz) has every read of the new code with its timeline, on each host's own clock, and [`hosts-500-blocks.csv`](hosts-500-blocks.csv) every block.
 
 | Run | Median | Worst | 2/3 of nodes | Late blocks | Late reads | Relay CPU | Host CPU | Steal | Download |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|

@@ -11,11 +11,11 @@ DOCS_DIRECTORY = Path(__file__).parents[2] / "docs"
 RELAY_COLOR, OTHER_COLOR, DEADLINE_COLOR = "#0969da", "#6e7781", "#cf222e"
 # The label, the pattern of the `specification` column, and the color of each row.
 CASES = [
-    ("witness-relay", r"71514a9d targets/hosts-500 seed=\d+", RELAY_COLOR),
-    ("witness-relay, 20% fail", r"71514a9d targets/hosts-500-faults seed=\d+", RELAY_COLOR),
+    ("witness-relay", r"6495722d targets/hosts-500 seed=.*", RELAY_COLOR),
+    ("witness-relay, 20% fail", r"6495722d targets/hosts-500-faults seed=[1-3].*", RELAY_COLOR),
     ("Bare relay", r"bare-relay .*", OTHER_COLOR),
-    ("libtorrent", r"libtorrent .*", OTHER_COLOR),
-    ("gossipsub", r"gossipsub-node .*", OTHER_COLOR),
+    ("libtorrent, other hosts", r"libtorrent .*", OTHER_COLOR),
+    ("gossipsub, other hosts", r"gossipsub-node .*", OTHER_COLOR),
 ]
 DEADLINE_MS = 1500
 # The axis is logarithmic, from the first tick to the last.
