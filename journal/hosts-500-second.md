@@ -114,7 +114,7 @@ It needed up to 373 ms to sign. [Its bytes then wait in its own host](hosts-sock
 ## The answers
 
 1. Yes. One host in 500 decides, as a receiver or as the producer. Nine tenths of the nodes finish within 1.45 times the floor.
-2. Without faults, the last node's median is 0.85 of the bare relay's, and the CPU time 1.12 times. [Fewer offers](fewer-offers.md) saved 4% of the host's CPU time against 0.5.0, but **the relay's own rose by 2%**, where the simulator had predicted 5% less.
+2. Without faults, the last node's median is 0.85 of the bare relay's, and the CPU time 1.12 times. [Fewer offers](fewer-offers.md) saved 18% of the frames and 4% of the host's CPU time against 0.5.0, but **the relay's own rose by 2%**, where the simulator had predicted 5% less.
    That was not traced. The suspects are [the header's own commit](durable-updates.md), and the thread that measures the heap.
 3. Yes, in one run of eight blocks.
 4. 750 ms still fits. At 500 ms, which is 107% of the links, each block took 170 ms longer than the one before, so the network carries one in about 670 ms: 80% of the link rate.

@@ -397,7 +397,7 @@ The [known issues](../../docs/known-issues.md) are those that are still open. So
 | [424](bug-424-slow-connection-never-completes-record.md) | A connection of 40 kbit/s or less never completed a chunk |
 | [425](bug-425-gaps-in-fixes.md) | Smaller regressions and gaps in the fixes of bugs 410 to 422 |
 | [426](bug-426-orphaned-worker-undoes-corrections.md) | An orphaned Python worker undid corrections |
-| [427](bug-427-report-hides-partition.md) | `network report` showed a partition as a success (partly open) |
+| [427](bug-427-report-hides-partition.md) | `network report` showed a partition as a success |
 | [428](bug-428-gaps-in-fixes-of-restores.md) | Gaps in the fixes of bugs 313, 317, 397 and 457 (partly open) |
 | [430](bug-430-old-thread-outlives-directory-lock.md) | A stopped relay's thread deleted a witness that its successor had confirmed |
 | [431](bug-431-repeated-correction-not-durable.md) | The repeat of a failed header correction was confirmed without being durable |
@@ -445,15 +445,60 @@ The [known issues](../../docs/known-issues.md) are those that are still open. So
 | [498](bug-498-report-counts-restarted-members-as-missing.md) | `network report` counts restarted members as missing |
 | [499](bug-499-restart-hides-evidence-alert.md) | A restart hides the alert of an equivocation |
 | [500](bug-500-doctor-omits-decryption-memory.md) | `doctor` omits the memory that decrypts a key |
-| [511](bug-511-changed-byte-needs-a-read.md) | Only a read finds a changed byte in a witness file (open) |
-| [512](bug-512-crash-loses-recent-headers.md) | A crash loses the headers of the last 3 s (open) |
-| [513](bug-513-crash-leaves-part-of-a-view.md) | A crash during `PUT /v1/chain` leaves a part of it (open) |
-| [514](bug-514-no-reserve-for-the-commitment.md) | A signed publish gets 507 for its commitment (open) |
+| [511](bug-511-changed-byte-needs-a-read.md) | Only a read finds a changed byte in a witness file |
+| [512](bug-512-crash-loses-recent-headers.md) | A crash loses the headers of the last 3 s |
+| [513](bug-513-crash-leaves-part-of-a-view.md) | A crash during `PUT /v1/chain` leaves a part of it |
+| [514](bug-514-no-reserve-for-the-commitment.md) | A signed publish gets 507 for its commitment (partly open) |
 | [515](bug-515-archive-start-is-linear.md) | An archive's start time and memory grow with its witnesses (open) |
-| [516](bug-516-long-catch-up-exceeds-memory.md) | A long catch-up exceeds 512 MiB (open) |
-| [517](bug-517-slow-disk-exceeds-memory.md) | A slow disk takes a relay beyond 512 MiB (open) |
-| [518](bug-518-distant-upstream-peer-is-too-slow.md) | One distant upstream peer cannot feed a gateway (open) |
-| [519](bug-519-gateway-gets-cubic.md) | A gateway with nearby upstream peers collapses under slight loss (open) |
-| [520](bug-520-rerouted-path-keeps-cubic.md) | A rerouted connection has CUBIC for 300 s (open) |
-| [521](bug-521-slow-majority-throttles-producer.md) | A majority with slow uplinks throttles the fast nodes (open) |
-| [522](bug-522-missed-blocks-reach-followers-late.md) | Followers get the blocks of an outage long after their gateways (open) |
+| [516](bug-516-long-catch-up-exceeds-memory.md) | A long catch-up exceeded 512 MiB |
+| [517](bug-517-slow-disk-exceeds-memory.md) | A slow disk took a relay beyond 512 MiB |
+| [518](bug-518-distant-upstream-peer-is-too-slow.md) | One distant upstream peer cannot feed a gateway |
+| [519](bug-519-gateway-gets-cubic.md) | A gateway with nearby upstream peers collapses under slight loss |
+| [520](bug-520-rerouted-path-keeps-cubic.md) | A rerouted connection has CUBIC for 300 s |
+| [521](bug-521-slow-majority-throttles-producer.md) | A majority with slow uplinks throttles the fast nodes |
+| [522](bug-522-missed-blocks-reach-followers-late.md) | Followers get the blocks of an outage long after their gateways |
+| [530](bug-530-cache-loses-final-turns.md) | A relay that is no archive refuses new turns, or loses old ones |
+| [531](bug-531-rollback-interrupts-long-view.md) | A rollback interrupts a long view |
+| [532](bug-532-signer-with-many-keys.md) | A signer with over 800 keys answers no probe |
+| [533](bug-533-standby-reports-unsigned.md) | A standby reports a block as unsigned that its primary then signs (open) |
+| [534](bug-534-unmarked-archive-evicts.md) | An archive without its marker and roster evicts on a full disk (open) |
+| [535](bug-535-slow-disk-loses-retained-witness.md) | A slow disk loses a retained witness permanently |
+| [536](bug-536-abandoned-view-undoes-correction.md) | A long view whose client has gone undoes a later correction |
+| [537](bug-537-read-waits-for-header-commit.md) | A stalled disk delays a session's reads of cached witnesses |
+| [538](bug-538-long-post-hangs-on-stalled-disk.md) | A post of over 1,792 headers hangs on a stalled disk |
+| [539](bug-539-abandoned-header-cancels-votes.md) | One abandoned header keeps an archive's count unknown |
+| [540](bug-540-rollback-waits-for-long-view.md) | A rollback waits for each step of a long view |
+| [550](bug-550-flood-cap-closes-honest-peers.md) | The flood cap closed honest peers, and sent chunks raised it without a limit |
+| [551](bug-551-two-keys-move-the-estimate.md) | Two keys made a sentry refuse an honest producer, and a restart admitted a removed node |
+| [552](bug-552-low-minimum-height-is-credible.md) | A record from `--min-height 1` counted as credible |
+| [553](bug-553-long-range-charges-its-holder.md) | A long range charged its honest holder useless bytes |
+| [554](bug-554-import-as-root-removes-boot-marker.md) | Root's `key import FILE` deleted the service's boot marker |
+| [555](bug-555-minimum-height-below-finality-is-credible.md) | A `--min-height` below the finality counted as credible |
+| [556](bug-556-missed-turns-accumulate.md) | Each missed turn delayed a roster change by another 300 s |
+| [557](bug-557-orphaned-worker-with-a-header.md) | An orphaned Python worker that had posted a header undid corrections |
+| [558](bug-558-late-block-is-unknown.md) | The documented alert skipped a block that was certainly late |
+| [559](bug-559-probe-signs-after-export.md) | Web3Signer's probe used an exported key |
+| [560](bug-560-export-with-declared-needs-an-upgrade.md) | Release 0.5.0 refuses an export with `declared` |
+| [570](bug-570-stalled-read-recruits-roster.md) | A stalled read makes the whole roster download the witness |
+| [571](bug-571-old-downloads-evict-each-other.md) | A restarted node's old downloads evict each other and live witnesses |
+| [572](bug-572-search-stops-after-two-hops.md) | A search in a roster stops after two hops |
+| [573](bug-573-every-read-repeats-search-delay.md) | Every read repeats the search delay |
+| [574](bug-574-busy-producer-starves-catch-up.md) | A busy producer never fetches its missed witnesses |
+| [575](bug-575-reader-without-dials-waits.md) | A reader that dials nobody waits for the search delay (open) |
+| [585](bug-585-first-chunks-wait-for-requests.md) | A mesh's first chunks wait at the producer's near peers |
+| [586](bug-586-slow-start-taken-for-slow-peer.md) | A restarted mesh node takes slow start for slow peers |
+| [587](bug-587-backlog-delays-live-blocks.md) | A backlog delays live blocks |
+| [600](bug-600-producer-waits-for-timeouts.md) | A producer recovers slowly when its peers pause in mid-block |
+| [601](bug-601-optional-repeat-makes-chunk-lost.md) | An optional repeat makes its chunk count as lost |
+| [602](bug-602-own-backlog-fails-recipients.md) | A producer takes the backlog in its own host for failed recipients |
+| [615](bug-615-probe-fails-to-confirm-policer.md) | A probe failed to confirm a policer's rate |
+| [616](bug-616-congested-link-replaces-connections.md) | A congested link of 2 Mbit/s replaces its connections (open) |
+| [617](bug-617-short-reroute-collapses-cubic.md) | A short reroute collapses the window of a lossy connection |
+| [618](bug-618-loss-burst-replaces-connections.md) | A burst of loss replaces healthy connections |
+| [619](bug-619-distant-node-accelerates-scatter.md) | One distant node makes a slow majority late |
+| [630](bug-630-backlog-ends-commit-priority.md) | One queued witness ended the priority of commits |
+| [631](bug-631-slow-disk-starves-repairs.md) | A slow disk starved the repair of own witnesses |
+| [645](bug-645-starvation-forgotten-between-blocks.md) | A starved node resumes its uploads after one good moment |
+| [646](bug-646-starved-node-waits-for-distant-replies.md) | A starved node waits for replies from other regions |
+| [660](bug-660-old-reads-delay-publish.md) | Reads of old blocks delay a publish |
+| [661](bug-661-slow-start-of-no-chunk.md) | The slow start of no chunk overflows |
