@@ -297,9 +297,14 @@ impl Index {
         entries.find(|entry| Some(entry.id.height) <= self.finalized_height)
     }
 
+    /// Returns the height of the entry that is evicted next.
+    pub fn find_oldest_height(&self) -> Option<u64> {
+        self.evictable.first().map(|(_, id)| id.height)
+    }
+
     /// Returns the height of the entry that is evicted next, if that is final.
     pub fn find_oldest_final_height(&self) -> Option<u64> {
-        let height = self.evictable.first()?.1.height;
+        let height = self.find_oldest_height()?;
         (Some(height) <= self.finalized_height).then_some(height)
     }
 

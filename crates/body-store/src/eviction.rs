@@ -121,12 +121,25 @@ impl BodyCache {
     /// Returns true if the cache is full, and would evict a later final height for `commitment`. A read of
     /// old blocks must not replace newer ones.
     pub(crate) fn would_evict_later_body(&self, commitment: &Commitment) -> bool {
+        self.would_evict_above(commitment, Index::find_oldest_final_height)
+    }
+
+    /// Like [`Self::would_evict_later_body`], but also if the later height is not final.
+    pub(crate) fn would_evict_any_later_body(&self, commitment: &Commitment) -> bool {
+        self.would_evict_above(commitment, Index::find_oldest_height)
+    }
+
+    fn would_evict_above(
+        &self,
+        commitment: &Commitment,
+        find_height: fn(&Index) -> Option<u64>,
+    ) -> bool {
         let (len, cap_bytes) =
             (get_disk_len(commitment.witness_len), self.get_eviction_threshold());
         let index = self.index.lock();
         let is_later_next = index.get_role() != Role::Archive
             && index.get_entry(commitment.compute_id()).is_none()
-            && index.find_oldest_final_height() > Some(commitment.height);
+            && find_height(&index) > Some(commitment.height);
         let exceeds_cap = index.get_total_bytes() + len > cap_bytes
             || index.count_evictable() >= self.body_count_limit;
         drop(index);

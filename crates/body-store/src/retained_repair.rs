@@ -34,7 +34,7 @@ impl BodyQueue {
         if self.cache.is_archive()
             || !self.host.is_retained(id.height)
             || !self.cache.needs_body(&commitment, false)
-            || self.cache.would_evict_later_body(&commitment)
+            || self.cache.would_evict_any_later_body(&commitment)
         {
             return None;
         }

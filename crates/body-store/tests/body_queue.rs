@@ -591,6 +591,25 @@ fn dropped_write_of_a_retained_body_is_demanded_and_reported_until_it_expires() 
 }
 
 #[test]
+fn repair_of_a_retained_body_evicts_no_later_one_that_is_not_final() {
+    let root = tempfile::tempdir().unwrap();
+    let limits = CacheLimits { retention_blocks: Some(100), ..LIMITS };
+    let store = Store::open_as(root.path(), Role::Cache, limits);
+    store.store_cached_body(&Body::build(11, OTHER_KEY));
+    store.store_cached_body(&Body::build(12, OTHER_KEY));
+    let barrier = block_writer(&store, || store.receive_body(&Body::build(13, OTHER_KEY)));
+    for dropped in [2, 14].map(|height| Body::build(height, OTHER_KEY)) {
+        store.core.lock().announcements.insert(dropped.id, dropped.announcement);
+        store.receive_body(&dropped);
+    }
+    store.queue.set_queued_bytes_max(0);
+    barrier.wait();
+    let reports = std::iter::repeat_with(|| store.reports.recv_timeout(TIMEOUT).unwrap());
+    let demands = reports.filter(|report| matches!(report, Report::Demanded(_))).take(2);
+    assert_eq!(Vec::from_iter(demands), [Report::Demanded(14), Report::Demanded(14)]);
+}
+
+#[test]
 fn backlog_of_writes_does_not_starve_the_repair_of_an_own_body() {
     let (root, own) = (tempfile::tempdir().unwrap(), Body::build(9, OWN_KEY));
     let store = Store::open_as(root.path(), Role::Cache, CacheLimits::default());

@@ -15,8 +15,8 @@ pub(super) struct CallOrder(Arc<Mutex<OpenCalls>>);
 #[derive(Default)]
 struct OpenCalls {
     next_sequence: u64,
-    /// By the sequence number of the open call.
-    later_headers: BTreeMap<u64, BTreeMap<BlockId, LaterHeader>>,
+    /// By the sequence number of the open call, and then by the epoch and the block of the later header.
+    later_headers: BTreeMap<u64, BTreeMap<(u64, BlockId), LaterHeader>>,
 }
 
 struct LaterHeader {
@@ -52,9 +52,10 @@ fn merge_headers(earlier: PostedHeader, later: PostedHeader) -> PostedHeader {
 }
 
 impl OpenCall {
-    /// Returns what `header` would have become if it had applied before the later calls.
-    pub(super) fn resolve_header(&self, header: PostedHeader) -> PostedHeader {
-        match self.calls.lock().later_headers[&self.sequence].get(&get_block(&header)) {
+    /// Returns what `header` would have become if it had applied before the later calls in `epoch`.
+    /// Those in a lower epoch precede the rollback, whenever they have arrived.
+    pub(super) fn resolve_header(&self, epoch: u64, header: PostedHeader) -> PostedHeader {
+        match self.calls.lock().later_headers[&self.sequence].get(&(epoch, get_block(&header))) {
             Some(later) if later.has_changed_producer => later.header,
             Some(later) => merge_headers(header, later.header),
             None => header,
@@ -62,10 +63,10 @@ impl OpenCall {
     }
 
     /// Call it when the resolved `headers` have applied, or are pending.
-    pub(super) fn record_headers(&self, headers: &[PostedHeader]) {
+    pub(super) fn record_headers(&self, epoch: u64, headers: &[PostedHeader]) {
         for (_, later_headers) in self.calls.lock().later_headers.range_mut(..self.sequence) {
             for &header in headers {
-                let later = (later_headers.entry(get_block(&header)))
+                let later = (later_headers.entry((epoch, get_block(&header))))
                     .or_insert(LaterHeader { header, has_changed_producer: false });
                 later.has_changed_producer |= later.header.producer != header.producer;
                 later.header = merge_headers(later.header, header);

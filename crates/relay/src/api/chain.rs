@@ -157,7 +157,7 @@ impl Api {
             drop(epoch_lock.write().await);
         }
         let epoch_guard = epoch_lock.read().await;
-        headers.iter_mut().for_each(|header| *header = call.resolve_header(*header));
+        headers.iter_mut().for_each(|header| *header = call.resolve_header(update.epoch, *header));
         if engine.query_node(|node| node.get_chain_view().epoch) == update.epoch {
             if staged.is_some() {
                 let index =
@@ -181,8 +181,8 @@ impl Api {
         let has_rest = rest.is_some();
         let not_applied = self.merge_view(&update, headers.clone(), may_raise_epoch, rest)?;
         self.pending_headers.insert_headers(id, &later_headers);
-        call.record_headers(&headers);
-        call.record_headers(&later_headers);
+        call.record_headers(update.epoch, &headers);
+        call.record_headers(update.epoch, &later_headers);
         drop((call, view_guard));
         if has_rest {
             // A stop drops this task, and the next start then needs the records.
@@ -287,8 +287,8 @@ impl Api {
             HeaderWait::Nothing => Duration::ZERO,
         };
         let apply_header = move |node: &mut RelayNode, now, index: usize| {
-            let header = call.resolve_header(headers[index]);
-            call.record_headers(&[header]);
+            let header = call.resolve_header(epoch, headers[index]);
+            call.record_headers(epoch, &[header]);
             self.apply_pending_headers(node, now, header.height, u64::MAX)
                 | self.apply_header(node, now, header)
         };

@@ -249,6 +249,30 @@ async fn retention_fetches_a_final_witness_that_a_crash_has_left_unwritten() {
     }
 }
 
+/// Bug 543, open.
+#[tokio::test]
+#[should_panic(expected = "the retained witness was not fetched again")]
+async fn retention_fetches_a_deleted_witness_far_below_finality() {
+    let (mut network, blocks) = (Network::create_line(2), generate_blocks(2));
+    network[1].config.storage.retention_blocks = Some(64_000);
+    network.start_all().await;
+    let mut paths = Vec::new();
+    for block in &blocks {
+        network[0].publish_witness(block).await.unwrap();
+        network[1].assert_delivers(block).await;
+        paths.push(network[1].wait_for_body_file(block).await);
+    }
+    network[1].client.put_finalized(DISTANT_FINALITY).await.unwrap();
+    // The restart empties the memory cache.
+    network[1].stop().await;
+    network[1].start_ready().await;
+    network[1].client.put_finalized(DISTANT_FINALITY + 1).await.unwrap();
+    fs::remove_file(&paths[1]).unwrap();
+    let repair = network[1].wait_for_body_file(&blocks[1]);
+    let result = tokio::time::timeout(Duration::from_secs(15), repair).await;
+    assert!(result.is_ok(), "the retained witness was not fetched again");
+}
+
 #[tokio::test]
 async fn archive_fetches_what_it_missed_although_that_is_final_and_keeps_it() {
     let (mut network, blocks) = start_without_last_node(20).await;

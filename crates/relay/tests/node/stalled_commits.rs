@@ -104,3 +104,20 @@ async fn long_view_keeps_the_headers_that_are_posted_while_it_is_staged() {
     // A later post without a root keeps the root of the view.
     assert_eq!(node.get_state(&blocks[1]).await, Some(WitnessState::HeaderMismatch));
 }
+
+#[tokio::test]
+async fn rollback_replaces_the_headers_of_the_old_epoch_that_are_posted_while_it_is_parsed() {
+    let network = Network::start_line(1).await;
+    let (node, block) = (&network[0], Block::generate(1, 10));
+    node.publish_witness(&block).await.unwrap();
+    let other_producer = SecretKey::from_bytes([9; 32]).get_public_key();
+    let old_headers = [Header { producer: other_producer, ..block.get_header() }];
+    let build_header = |height| PostedHeader::from(Header { height, ..block.get_header() });
+    let headers = Vec::from_iter((1..=20_000).map(build_header));
+    let old_client = node.client.with_epoch(0);
+    // The loop ends with `stale_epoch`.
+    let post_headers = async { while old_client.post_headers(&old_headers).await.is_ok() {} };
+    let put_view = node.client.put_chain_with_headers(build_view(1, None), headers);
+    tokio::join!(put_view, post_headers).0.unwrap();
+    assert_eq!(node.get_state(&block).await, Some(WitnessState::Available));
+}
