@@ -162,3 +162,34 @@ fn isolated_loss_bursts_on_a_longer_path_do_not_replace_the_connection() {
         assert!(!policy.needs_replacement(), "at {time_ms} ms");
     }
 }
+
+/// An expected failure: only the times of the first and the latest loss are compared.
+#[test]
+#[should_panic(expected = "two bursts replace the connection")]
+fn two_loss_bursts_between_idle_periods_do_not_replace_the_connection() {
+    let mut policy = SocketPolicy::new(0, AlgorithmSetting::Automatic, 80_000);
+    policy.handle_path_change(0, true);
+    let mut lost_packet_count = 0;
+    for time_ms in (100..8000).step_by(100) {
+        let is_burst = time_ms % 4000 >= 3700;
+        lost_packet_count += 5 * u64::from(is_burst);
+        let state = add_loss(build_state(220, 80), lost_packet_count, time_ms / 200);
+        policy.update_state(time_ms * 1000, &TcpState { has_unsent_bytes: is_burst, ..state });
+        assert!(!policy.needs_replacement() || time_ms >= 7700, "one burst suffices");
+        assert!(!policy.needs_replacement(), "two bursts replace the connection");
+    }
+}
+
+/// An expected failure: the core reports no step below 40 ms, and CUBIC stays selected.
+#[test]
+#[should_panic(expected = "the connection keeps CUBIC")]
+fn lasting_backlog_with_loss_after_a_small_step_gets_bbr_or_a_new_connection() {
+    let mut policy = SocketPolicy::new(0, AlgorithmSetting::Automatic, 2000);
+    let mut restarts = Vec::new();
+    for time_ms in (100..10_000).step_by(100) {
+        let state = add_loss(build_state(20, 2), time_ms / 20, time_ms / 500);
+        restarts.extend(policy.update_state(time_ms * 1000, &add_backlog(state)).restart);
+    }
+    let last_restart = restarts.pop().expect("the connection is never restarted");
+    assert!(last_restart == Bbr || policy.needs_replacement(), "the connection keeps CUBIC");
+}
