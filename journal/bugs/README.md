@@ -468,6 +468,9 @@ The [known issues](../../docs/known-issues.md) are those that are still open. So
 | [538](bug-538-long-post-hangs-on-stalled-disk.md) | A post of over 1,792 headers hangs on a stalled disk |
 | [539](bug-539-abandoned-header-cancels-votes.md) | One abandoned header keeps an archive's count unknown |
 | [540](bug-540-rollback-waits-for-long-view.md) | A rollback waits for each step of a long view |
+| [541](bug-541-old-epoch-header-overrides-rollback.md) | A header of the old epoch replaces that of a confirmed rollback |
+| [542](bug-542-retained-repair-evicts-newer-witnesses.md) | A restart replaces the newest retained witnesses with evicted ones |
+| [543](bug-543-old-retained-witness-is-not-repaired.md) | A retained witness far below finality is not fetched again (open) |
 | [550](bug-550-flood-cap-closes-honest-peers.md) | The flood cap closed honest peers, and sent chunks raised it without a limit |
 | [551](bug-551-two-keys-move-the-estimate.md) | Two keys made a sentry refuse an honest producer, and a restart admitted a removed node |
 | [552](bug-552-low-minimum-height-is-credible.md) | A record from `--min-height 1` counted as credible |
@@ -496,6 +499,8 @@ The [known issues](../../docs/known-issues.md) are those that are still open. So
 | [617](bug-617-short-reroute-collapses-cubic.md) | A short reroute collapses the window of a lossy connection |
 | [618](bug-618-loss-burst-replaces-connections.md) | A burst of loss replaces healthy connections |
 | [619](bug-619-distant-node-accelerates-scatter.md) | One distant node makes a slow majority late |
+| [620](bug-620-two-loss-bursts-replace-connection.md) | Two short loss bursts replace a connection (open) |
+| [621](bug-621-lossy-short-reroute-keeps-cubic.md) | A very lossy path that grows by under 40 ms keeps CUBIC (open) |
 | [630](bug-630-backlog-ends-commit-priority.md) | One queued witness ended the priority of commits |
 | [631](bug-631-slow-disk-starves-repairs.md) | A slow disk starved the repair of own witnesses |
 | [645](bug-645-starvation-forgotten-between-blocks.md) | A starved node resumes its uploads after one good moment |
